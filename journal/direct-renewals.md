@@ -43,6 +43,30 @@ before that. So the network thread writes no session state, and a wedged loop lo
 | A leader's loop computes for 1.4 s, and then its followers' | 36 | 36 | 0 | 0 |
 | The only follower's loop blocks for 3 s, twice | 112 | 112 | 0 | 0 |
 
+## On real processes
+
+All processes of `bench hub --shards 1 --load-divisor 8 --seed 1` shared 5 cores. Each row is one run, with a leader killed in the storm.
+
+| Run | Leases lost: stock import, peak, storm | Oldest lease in the storm |
+|---|---|---|
+| 900 stores, before | 46, 0, 217 | 3.4 s |
+| 900 stores, after | 0, 0, 0 | 1.4 s |
+| 3,000 stores with the sales of 6,000, after; `--items 32000 --accounts 2000000 --backlog 24000` | 630, 422, 2,344 | 5.2 s |
+
+The first two rows do not isolate this change. The first also ran a profiler and a script that copied its logs, and the merge became faster in between.
+In the second, all three ledger loops once stalled for 1.2 to 2.4 s during the import, and no lease lapsed. That command was not identified.
+
+In the third, each ledger loop got a third of a core, the driver lagged by up to 3.2 s, and the proxy's one thread was saturated, so the losses do not
+show where a hub's limit is. The chain recovered by itself, and the audit was clean. Passes went on for five minutes after the last sale, and then ended.
+6,000 stores could not be run: the proxy needs six sockets a store, and a process could open 20,000 files.
+
+Three delays remain:
+
+- An election took 1.5 s and six terms in that run. Its first timeout is 75 ms and doubles, which is too short for voters that wait for a core.
+- A restarted node replays its log before it listens, for 30 to 45 s, and then applies 2 MiB of appends at a time, for up to 8 s each. Its gateway used to
+  drop all reports during such a stall, because the leaders' announcements waited for that loop and expired. Its network thread now receives them.
+- A snapshot's capture held the loop for 24 to 308 ms on these cores. It was not shortened.
+
 ## Wrong guesses
 
 - **The simulated power loss is silent.** A message to a stopped process comes back as a closed connection, so the first version of the test

@@ -91,7 +91,7 @@ public final class HubNode implements Node {
                 BackupProblems::createUnavailableProblem);
         submitter.addCommitListener(backup::handleStateChange);
         SessionService sessions = new SessionService(context, ledger, replica, submitter, backup::getBackedUpIndex);
-        ShardLeaders leaders = new ShardLeaders(context, replica, ledger::getAppliedIndex);
+        ShardLeaders leaders = new ShardLeaders(context, gatewayContext, replica, ledger::getAppliedIndex);
         OutputGate outputGate = new OutputGate(context.loop(), ledger, submitter, backup, backup::getUrl);
         LedgerServer server = new LedgerServer(
                 context, ledger, replica, submitter, outputGate, sessions::listLinks, allowances::getLastChangeIndex);

@@ -5,6 +5,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.valmere.escrow.hub.wire.LeaderAnnouncement;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
+import com.valmere.escrow.runtime.EventLoop;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.Map;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tracks which node leads each shard, from the announcements that every leader sends to every hub node. The answer is
- * a hint: a wrong one costs a retry, never a wrong result. Confined to the node's event loop.
+ * a hint: a wrong one costs a retry, never a wrong result.
  */
 public final class ShardLeaders {
     private static final long ANNOUNCEMENT_INTERVAL_MS = 250;
@@ -23,15 +24,18 @@ public final class ShardLeaders {
     private record Announcement(NodeId leader, long ledgerIndex, long receivedAtMs) {}
 
     private final NodeContext context;
+    private final EventLoop gatewayLoop;
     private final Replica<?> replica;
     private final LongSupplier ledgerIndex;
     private final Map<Integer, Announcement> announcementsByShard = new ConcurrentHashMap<>();
 
-    public ShardLeaders(NodeContext context, Replica<?> replica, LongSupplier ledgerIndex) {
+    /** @param gatewayContext receives the announcements, so that they do not expire while the ledger's loop applies a long log */
+    public ShardLeaders(NodeContext context, NodeContext gatewayContext, Replica<?> replica, LongSupplier ledgerIndex) {
         this.context = context;
         this.replica = replica;
         this.ledgerIndex = ledgerIndex;
-        context.network().subscribe(Channel.SHARD_LEADER, this::handleAnnouncement);
+        this.gatewayLoop = gatewayContext.loop();
+        gatewayLoop.execute(() -> gatewayContext.network().subscribe(Channel.SHARD_LEADER, this::handleAnnouncement));
         context.loop().scheduleRepeatedly(ANNOUNCEMENT_INTERVAL_MS, this::announceIfLeader);
         replica.addLeadershipListener(this::announceIfLeader);
     }
@@ -47,7 +51,7 @@ public final class ShardLeaders {
 
     private @Nullable Announcement getUnexpiredAnnouncement(int shard) {
         Announcement announcement = announcementsByShard.get(shard);
-        long nowMs = context.loop().getMonotonicTimeMs();
+        long nowMs = gatewayLoop.getMonotonicTimeMs();
         return announcement != null && nowMs - announcement.receivedAtMs() < ANNOUNCEMENT_TTL_MS ? announcement : null;
     }
 
@@ -76,9 +80,7 @@ public final class ShardLeaders {
         }
         Announcement known = getUnexpiredAnnouncement(shard);
         if (known == null || announcedIndex >= known.ledgerIndex()) {
-            announcementsByShard.put(
-                    shard,
-                    new Announcement(sender, announcedIndex, context.loop().getMonotonicTimeMs()));
+            announcementsByShard.put(shard, new Announcement(sender, announcedIndex, gatewayLoop.getMonotonicTimeMs()));
         }
     }
 }

@@ -110,7 +110,6 @@ public final class HubLink {
     private final Committer committer;
     private final Leases leases;
     private final LeaseRenewer renewer;
-    private final Gateways gateways;
     private final CursorVerifier cursorVerifier;
     private final ArchiveCursor archive;
     private final Reporter reporter;
@@ -160,8 +159,7 @@ public final class HubLink {
         this.links = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(ShardLink::new)
                 .toList();
-        this.gateways = resources.gateways();
-        this.renewer = new LeaseRenewer(context, leases, gateways, new RenewalOwner());
+        this.renewer = new LeaseRenewer(context, leases, resources.gateways(), new RenewalOwner());
         this.tickTimer = context.loop().scheduleRepeatedly(context.timeouts().reportIntervalMs(), this::handleTick);
         context.loop().execute(this::handleTick);
     }
@@ -405,15 +403,12 @@ public final class HubLink {
     private void endLease(ShardLink link, LeaseLoss cause) {
         if (link.pendingMode != Mode.PARTITIONED) {
             LOGGER.info(
-                    "lost the lease with shard {} in epoch {} and mode {}: {}, with {} ms remaining, no answer of any shard for {} ms,"
-                            + " and gateway {}",
+                    "lost the lease with shard {} in epoch {} and mode {}: {}; {}",
                     link.shard,
                     link.session.getEpoch(),
                     link.session.getMode().getApiName(),
                     cause.getLabel(),
-                    leases.getExpiryTimeMs(link.shard) - context.loop().getMonotonicTimeMs(),
-                    renewer.getSilenceMs(),
-                    gateways.getGateway());
+                    renewer.describeLease(link.shard));
             changeMode(link, Mode.PARTITIONED);
         }
     }

@@ -96,6 +96,16 @@ public final class LeaseRenewer {
         return hasValidGrant;
     }
 
+    /** Describes the lease with {@code shard} for a log. */
+    public String describeLease(int shard) {
+        long nowMs = context.loop().getMonotonicTimeMs();
+        return (leases.getExpiryTimeMs(shard) - nowMs) + " ms remained, this shard answered "
+                + (nowMs - reportRenewalTimesMs[shard - 1]) + " ms ago and any shard " + getSilenceMs()
+                + " ms ago, the last round trip of a direct renewal was at most " + roundTripMs
+                + " ms, and the gateway is "
+                + gateways.getGateway();
+    }
+
     void stop() {
         timer.cancel();
     }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import com.google.protobuf.ByteString;
 import com.valmere.escrow.hub.HubSettings;
 import com.valmere.escrow.hub.backup.SimulatedRepository;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.StoreMessages;
 import com.valmere.escrow.protocol.wire.RenewalBatch;
 import com.valmere.escrow.protocol.wire.Report;
@@ -114,6 +115,26 @@ class LeaseRenewalTest {
         killed.wipeDisk();
         cluster.startNode(killed.getId());
         follower.blockTask(3_000);
+        assertNoLeaseIsLost();
+    }
+
+    /** A node that catches up applies its log for seconds at a time. */
+    @Test
+    void aGatewayRoutesReportsWhileItsLedgerLoopIsBusy() throws IOException {
+        startChain(1);
+        NodeId gateway = NodeId.ofHub(1, Keys.getHomeShard(1, SHARD_COUNT));
+        simulator.getHost(gateway).consumeCpu(8_000);
+        simulator.runFor(5_000);
+        Set<Integer> shards = new HashSet<>();
+        simulator.getNetwork().addFilter((sender, recipient, channel, _) -> {
+            if (sender.equals(gateway) && channel == Channel.SHARD_REPORT) {
+                shards.add(recipient.group());
+            }
+            return true;
+        });
+        simulator.runFor(2_000);
+
+        assertThat(shards).hasSizeGreaterThanOrEqualTo(SHARD_COUNT - 1);
         assertNoLeaseIsLost();
     }
 

@@ -254,11 +254,11 @@ final class EmulatedSession {
         // Thousands of lines would stall the driver.
         if (Long.bitCount(lossCount.sum()) == 1) {
             LOGGER.warn(
-                    "{} lost its lease with shard {} at an age of {} ms; loss {} of this phase",
+                    "{} lost its lease with shard {} as loss {} of this phase: {}",
                     context.id(),
                     shard,
-                    getLeaseAgeMs(),
-                    lossCount);
+                    lossCount,
+                    renewer.describeLease(shard));
         }
         enterPartitionedMode();
     }
