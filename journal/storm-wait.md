@@ -45,6 +45,8 @@ the borrows as much as it saves, [as before](storm-admission.md).
 
 ## What failed
 
+- **The longer deferral alone.** A real store leaves a gateway that has fetched nothing for 10 s, and an emulated one does not, so no benchmark showed it. Reading the store's timeouts did.
+  The gateway's answer now says that it defers. A store of version 4 still changes its gateway once in a storm of over 10 s, which costs a connection and no data.
 - **Pages of 65,536 rows,** so that no page header misses the cache: 2,743 ms for the backlogs, against 2,769.
 - **Merges that yield between batches of keys** were not built. The next report, reply or query reads the ledger, so it would see half a merge. As separate commands,
   the batches would show balances that are beyond the store's merged position, which the audit and the claims exclude.

@@ -33,6 +33,11 @@ final class ArchiveStallDetector {
         stalledMs = 0;
     }
 
+    /** In a storm, the gateway of every hub defers backlogs, each for a bounded time. */
+    void recordDeferral() {
+        stalledMs = 0;
+    }
+
     /** A repeated fetch is no progress: a gateway that cannot write fetches the same block indefinitely. */
     void recordFetch(Fetch fetch) {
         if (fetch.getOffset() > maxOffsetByAfterPosition.getOrDefault(fetch.getAfterPosition(), -1)) {

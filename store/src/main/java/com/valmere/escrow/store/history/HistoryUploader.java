@@ -197,6 +197,9 @@ public final class HistoryUploader {
             stallDetector.recordProgress();
             blockByAfterPosition.keySet().removeIf(afterPosition -> afterPosition < position);
         }
+        if (response.getDefersBacklogs()) {
+            stallDetector.recordDeferral();
+        }
         backedUpPosition = Math.max(backedUpPosition, Math.min(response.getBackedUpPosition(), position));
         current.handleArchived(archivedPosition, backedUpPosition, response.getIsBackupStalled());
     }

@@ -194,6 +194,7 @@ public final class ArchiveReplicator {
                         .setArchivedPosition(position)
                         .setBackedUpPosition(Math.min(position, backup.getBackedUpPosition(store)))
                         .setIsBackupStalled(backup.isStalled(store))
+                        .setDefersBacklogs(fence.defersBulkTransfers())
                         .build());
     }
 

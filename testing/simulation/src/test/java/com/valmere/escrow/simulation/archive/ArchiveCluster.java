@@ -40,8 +40,10 @@ final class ArchiveCluster implements LedgerClient {
     final long[] confirmedPositions;
     final long[] mergedPositions;
     final Map<NodeId, Ledger> ledgers = new HashMap<>();
+    final Map<NodeId, HistoryUploader> uploaders = new HashMap<>();
     boolean isLedgerAvailable = true;
     int gatewayHub = 1;
+    int stallCount;
 
     private final List<FakeEventLog> logs = new ArrayList<>();
     private final Map<NodeId, Archive> archives = new HashMap<>();
@@ -87,8 +89,9 @@ final class ArchiveCluster implements LedgerClient {
                 context,
                 getLog(store),
                 () -> getArchiveHost(gateway.getAsInt(), store).getId(),
-                () -> {});
+                () -> stallCount++);
         uploader.start(new LogEndCursor(store));
+        uploaders.put(node, uploader);
         return uploader;
     }
 

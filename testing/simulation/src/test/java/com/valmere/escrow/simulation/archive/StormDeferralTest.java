@@ -10,6 +10,7 @@ import com.valmere.escrow.protocol.KeySumsBuilder;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.runtime.NodeId;
+import com.valmere.escrow.store.history.HistoryUploader;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -58,6 +59,18 @@ class StormDeferralTest {
         cluster.simulator.runFor(13_000);
 
         assertThat(cluster.getArchivedPosition(1, 1)).isZero();
+    }
+
+    @Test
+    void aStoreDoesNotTakeTheDeferralForAStallOfItsGateway() {
+        HistoryUploader uploader = cluster.uploaders.get(NodeId.ofStore(1, 1));
+        for (int second = 0; second < 30; second++) {
+            uploader.handleHubMessage();
+            cluster.simulator.runFor(1_000);
+        }
+
+        assertThat(cluster.stallCount).isZero();
+        assertThat(cluster.getArchivedPosition(1, 1)).isEqualTo(BACKLOG_EVENT_COUNT);
     }
 
     @Test
