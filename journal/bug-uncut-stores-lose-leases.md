@@ -12,4 +12,4 @@
 - **Fix.** [Direct renewals](direct-renewals.md), a leader timeout of at most 1.4 s unless elections repeat, and announcements on the gateway's own loop. Store and shard log each loss.
 - **Cost.** Four channels between nodes. A store whose shard is reachable but answers no report is partitioned after up to 5 s instead of 3.
   A shard's leader that is silent for 1.4 s is replaced even on a machine that is known to be slow.
-- **Test.** `LeaseRenewalTest`.
+- **Test.** `LeaseRenewalTest` and `HubLinkTest.aReportThatWaitsForABackgroundThreadCostsNoLease`.

@@ -60,6 +60,12 @@ In the third, each ledger loop got a third of a core, the driver lagged by up to
 show where a hub's limit is. The chain recovered by itself, and the audit was clean. Passes went on for five minutes after the last sale, and then ended.
 6,000 stores could not be run: the proxy needs six sockets a store, and a process could open 20,000 files.
 
+A rehearsal with 68 real stores, of which 34 reconnected, lost no lease of an uncut store, also when a hub lost power. But seven recoveries lapsed with the shard
+whose leader was killed. Their times suggest two causes, which the simulation then reproduced:
+
+- The new leader had not seen the new epoch's first report, and granted nothing in an epoch that it did not know. It now grants in any later epoch.
+- A store sent no probe while a short report was built in the background, and a saturated host starves those threads for seconds. It now probes from the next tick on.
+
 Three delays remain:
 
 - An election took 1.5 s and six terms in that run. Its first timeout is 75 ms and doubles, which is too short for voters that wait for a core.

@@ -210,6 +210,23 @@ class HubLinkTest {
     }
 
     @Test
+    void aReportThatWaitsForABackgroundThreadCostsNoLease() {
+        store.simulator.runFor(2_000);
+        long mergedPosition = shard.mergedPosition;
+        store.backgroundDelayMs = 7_000;
+        for (int sale = 0; sale < 10; sale++) {
+            store.sellItem("milk", 1);
+        }
+        store.simulator.runFor(6_000);
+        assertThat(shard.mergedPosition).isLessThan(mergedPosition + 10);
+        assertThat(store.get("/v1/status").getMode()).isEqualTo("connected");
+        store.backgroundDelayMs = 0;
+
+        assertThat(store.getMergedTotals(milk).spent).isEqualTo(10);
+        assertThat(shard.epoch).isOne();
+    }
+
+    @Test
     void aLinkThatIsTooSlowToRenewALeaseStillMergesSales() {
         store.partitionStore();
         store.sellItem("milk", 3);

@@ -59,6 +59,9 @@ final class StoreFixture {
     /** What the credentials of every node report. */
     int revocationCount;
 
+    /** How long each new background task of a node waits. */
+    long backgroundDelayMs;
+
     private final StoreSettings settings;
     private final Map<NodeId, StoreNode> nodes = new HashMap<>();
     private final int[] itemCounts = new int[2];
@@ -108,7 +111,8 @@ final class StoreFixture {
     }
 
     void startNode(NodeId member) {
-        NodeContext context = RevocationNetwork.wrapContext(getHost(member).start(), () -> revocationCount);
+        NodeContext context = RevocationNetwork.wrapContext(
+                StarvableLoop.wrapContext(getHost(member).start(), () -> backgroundDelayMs), () -> revocationCount);
         RaftReplicaFactory factory = new RaftReplicaFactory(context, RaftSettings.STORE.withSnapshotInterval(50));
         StoreNode node = StoreNode.start(
                 context,

@@ -13,7 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * the session's timers need not see those renewals. The ledger's event loop writes the permits, and any thread may read them.
  */
 public final class RenewalPermits {
-    private record Permit(long epoch, long incarnation, long endTimeMs) {}
+    private record Permit(long minEpoch, long incarnation, long endTimeMs) {}
 
     private final Ledger ledger;
     private final Timeouts timeouts;
@@ -27,15 +27,15 @@ public final class RenewalPermits {
 
     /** A store with a pending block gets no permit, because each renewal must deliver the block. */
     void updatePermit(StoreLink link, SessionView session) {
-        boolean isFenceQueued = link.isAwaitingFence(session) && link.hasSubmittedBulkReport;
-        boolean isLive = isFenceQueued || session.getMode() != SessionMode.SESSION_MODE_PARTITIONED;
-        if (!isLive || ledger.hasPendingBlock(link.store) || ledger.isSuperseded()) {
+        if (ledger.hasPendingBlock(link.store) || ledger.isSuperseded()) {
             permitsByStore.remove(link.store);
             return;
         }
-        long epoch = isFenceQueued ? link.getRouteEpoch() : session.getEpoch();
+        // The answer to any probe lets a store begin a later epoch, so that epoch needs no report before a renewal
+        // either.
+        long minEpoch = session.getEpoch() + (session.getMode() == SessionMode.SESSION_MODE_PARTITIONED ? 1 : 0);
         long endTimeMs = link.silenceTimerStartMs + timeouts.sessionTimeoutMs() - timeouts.reportIntervalMs();
-        permitsByStore.put(link.store, new Permit(epoch, ledger.getIncarnation(), endTimeMs));
+        permitsByStore.put(link.store, new Permit(minEpoch, ledger.getIncarnation(), endTimeMs));
     }
 
     void revokeAllPermits() {
@@ -46,7 +46,7 @@ public final class RenewalPermits {
     long getDurationMs(Renewal request, long nowMs) {
         Permit permit = permitsByStore.get(request.getStore());
         return permit != null
-                        && permit.epoch() == request.getEpoch()
+                        && permit.minEpoch() <= request.getEpoch()
                         && permit.incarnation() == request.getIncarnation()
                 ? Math.clamp(permit.endTimeMs() - nowMs, 0, timeouts.leaseMs())
                 : 0;

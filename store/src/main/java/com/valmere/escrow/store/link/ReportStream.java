@@ -9,6 +9,7 @@ final class ReportStream {
     final LocalBlockSender localBlocks = new LocalBlockSender();
     boolean isDue;
     boolean isBuilding;
+    long buildStartTimeMs;
     boolean hasUnreportedRelease;
     long bulkMarker;
     long nextBorrowProbeTimeMs = Long.MIN_VALUE;

@@ -137,7 +137,10 @@ final class Reporter {
         long recentTimeMs = nowMs - context.timeouts().reportIntervalMs() / 2;
         List<ReportStream> idle = streams.stream()
                 .filter(stream -> !stream.window.hasSentSince(recentTimeMs))
-                .filter(stream -> !stream.isBuilding || getBacklog(stream) > settings.maxRegularEventCount())
+                // Background threads yield to all others, so even a short report may wait for longer than a lease.
+                .filter(stream -> !stream.isBuilding
+                        || stream.buildStartTimeMs <= recentTimeMs
+                        || getBacklog(stream) > settings.maxRegularEventCount())
                 .toList();
         sendProbes(gateways.getGateway(), idle);
         List<ReportStream> silent =
@@ -333,7 +336,10 @@ final class Reporter {
     }
 
     private void sendWhenBuilt(List<ReportStream> dueStreams, CompletableFuture<List<Report.Builder>> builtReports) {
-        dueStreams.forEach(stream -> stream.isBuilding = true);
+        for (ReportStream stream : dueStreams) {
+            stream.isBuilding = true;
+            stream.buildStartTimeMs = context.loop().getMonotonicTimeMs();
+        }
         builtReports.whenComplete((reports, failure) -> {
             dueStreams.forEach(stream -> stream.isBuilding = false);
             if (committer.isStopped()) {

@@ -18,6 +18,7 @@ import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.simulation.ApiClient.Request;
 import com.valmere.escrow.simulator.SimulatedHost;
+import com.valmere.escrow.simulator.SimulatedNetwork;
 import com.valmere.escrow.simulator.Simulator;
 import com.valmere.escrow.store.StoreSettings;
 import java.io.IOException;
@@ -136,6 +137,27 @@ class LeaseRenewalTest {
 
         assertThat(shards).hasSizeGreaterThanOrEqualTo(SHARD_COUNT - 1);
         assertNoLeaseIsLost();
+    }
+
+    /** The shard answers the probes in the old epoch, which renews nothing. */
+    @Test
+    void aNewEpochKeepsItsLeaseWhileItsFirstReportIsLost() throws IOException {
+        startChain(1);
+        SimulatedNetwork.Cut cut = simulator.getNetwork().isolate(node -> ChainFixture.isStore(node, 1));
+        simulator.runFor(7_000);
+        SimulatedNetwork.Cut filter = simulator
+                .getNetwork()
+                .addFilter((sender, _, channel, payload) -> channel != Channel.SESSION
+                        || !ChainFixture.isStore(sender, 1)
+                        || assertDoesNotThrow(() -> StoreMessages.parseReports(payload)).stream()
+                                .allMatch(Report::getIsPartial));
+        cut.heal();
+        simulator.runFor(4_200);
+        filter.heal();
+        simulator.runFor(5_000);
+
+        assertThat(epochs).as("one new epoch with each shard").hasSize((STORE_COUNT + 1) * SHARD_COUNT);
+        assertThat(getStoreMode()).isEqualTo("connected");
     }
 
     @Test
