@@ -43,7 +43,7 @@ public final class JvmOptions {
             // HeapTrimmer returns that memory after the load ends.
             "-XX:+ExplicitGCInvokesConcurrent",
             "-XX:MinHeapFreeRatio=30",
-            "-XX:MaxHeapFreeRatio=40",
+            "-XX:MaxHeapFreeRatio=30",
             // The adaptive threshold falls below the live data of so small a heap, and marking then never stops.
             "-XX:-G1UseAdaptiveIHOP",
             "-XX:InitiatingHeapOccupancyPercent=70",
