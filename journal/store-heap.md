@@ -108,3 +108,22 @@ young collections come every 33 s.
 line to its stock record, which takes 7 to 8% of the leader's loop and 14% of a follower's. A line updates three columns and two flags through
 `StockRecord`, where 0.3.0 updated one column. The request hashes of a report take 9% of the background threads. The I/O threads' profiles differ by
 no more than their noise. Neither cost was removed. Writing only the columns that change would save at most 4% of a follower's loop.
+
+## Version 5
+
+The guess above was right: a selling store never reached G1's periodic collection. `HeapTrimmer` replaces it. It requests a concurrent cycle when the heap has
+grown and 10 s passed with at most one collection, and stops once a cycle returns nothing. Such a cycle takes about 40 ms, with pauses of 4 to 10 ms and about 1 ms.
+
+`bench store --dir DIR --seed 1 --threads 2 --duration-s 20 --peer-duration-s 1 --saturated-s 25`, on one shard, with the chain and the generator on five cores of a
+shared VM. The first run with 40% saturated for 10 s. No run had an error.
+
+| | 0.3.0 | 0.4.0 | The trimmer, to 40% free | **To 30% free** |
+|---|---|---|---|---|
+| PSS at 33 sales/s, MiB | 181 | 225 | 197, 214 | 190, 198 |
+| Saturated, sales/s | 21,700 | 20,200 | 16,800; 19,900 | Not comparable: the load average was 150 |
+| Saturated CPU a sale, µs | 108 | 115 | 134, 121 | |
+
+The goal of 200 MiB is met narrowly. Beside its heap, a leader has about 18 MiB more than in 0.3.0: 10 of native heap, 4 of the collector's tables and 2 of code.
+
+**The saturated rate is not recovered.** `Movements` takes 6% of the leader's loop and the request hashes 4% of the background threads; no other new step stood out in a
+profile. Five cores cannot show a change of that size, so none was attempted.
