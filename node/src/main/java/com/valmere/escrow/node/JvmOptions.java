@@ -14,6 +14,9 @@ public final class JvmOptions {
     /** The system property in which the launcher names the installation's directory of jars. */
     public static final String LIBRARY_DIRECTORY_PROPERTY = "escrow.library.directory";
 
+    /** The system property in which the launcher names the replica that should lead a store on a dense host. */
+    public static final String PREFERRED_LEADER_PROPERTY = "escrow.preferred.leader";
+
     private static final List<String> JAVA_COMMAND = List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "--enable-native-access=ALL-UNNAMED",

@@ -236,6 +236,8 @@ public final class NodeProcess implements RunningProcess {
         ProcessMetrics.register(metrics, config, startedNode::isReady, credentials);
         if (startedNode instanceof StoreNode store) {
             LeaderWarmUp.schedule(loop, store, credentials::getAuthenticator, isTls);
+            Optional.ofNullable(Integer.getInteger(JvmOptions.PREFERRED_LEADER_PROPERTY))
+                    .ifPresent(store::preferLeader);
         }
     }
 }

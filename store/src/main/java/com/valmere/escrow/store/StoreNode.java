@@ -9,6 +9,7 @@ import com.valmere.escrow.protocol.wire.BalanceRequest;
 import com.valmere.escrow.protocol.wire.BalanceResponse;
 import com.valmere.escrow.protocol.wire.HubMessage;
 import com.valmere.escrow.protocol.wire.RenewalBatch;
+import com.valmere.escrow.replication.InitialHandover;
 import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.Channel;
 import com.valmere.escrow.runtime.Node;
@@ -144,6 +145,11 @@ public final class StoreNode implements Node {
 
     public boolean isLeader() {
         return replica.isLeader();
+    }
+
+    /** Starts an {@link InitialHandover} to the replica {@code replicaNumber}. */
+    public void preferLeader(int replicaNumber) {
+        InitialHandover.start(context, replica, NodeId.ofStore(context.id().group(), replicaNumber));
     }
 
     @Override

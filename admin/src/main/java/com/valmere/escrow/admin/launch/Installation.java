@@ -60,7 +60,7 @@ public final class Installation {
         if (node.role() == NodeId.Role.HUB) {
             command.add(HubHeapLimit.createJavaOption(directory, node, configFiles.size()));
         } else {
-            command.addAll(StoreCompiler.createJavaOptions(
+            command.addAll(DenseHostOptions.createJavaOptions(
                     directory, node, Runtime.getRuntime().availableProcessors()));
         }
         command.addAll(getClassOptions(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.valmere.escrow.admin.deployment.Deployment;
 import com.valmere.escrow.admin.deployment.DeploymentDirectory;
+import com.valmere.escrow.admin.deployment.HostLayout;
 import com.valmere.escrow.admin.deployment.NodePlacement;
 import com.valmere.escrow.node.config.ChainSettings;
 import com.valmere.escrow.runtime.NodeId;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class StoreCompilerTest {
+class DenseHostOptionsTest {
     private static final int STORE_COUNT = 3;
     private static final NodeId SHARED_HOST_NODE = NodeId.ofStore(1, 1);
 
@@ -55,7 +56,24 @@ class StoreCompilerTest {
         assertThat(createOptions(SHARED_HOST_NODE, 1)).isEmpty();
     }
 
+    @Test
+    void theStoresOfThreeDenseHostsPreferEachHostEqually(@TempDir Path otherRoot) throws IOException {
+        List<String> hosts = List.of("a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2", "c3");
+        DeploymentDirectory directory = new DeploymentDirectory(otherRoot);
+        directory.create(new HostLayout(7100, List.of())
+                .placeChain(new ChainSettings(1, 18, Timeouts.DEFAULT, null, null), List.of("hub"), hosts));
+
+        List<Integer> storesOfHostsB = List.of(2, 5, 8, 11, 14, 17);
+        List<Integer> expectedLeaders = List.of(1, 2, 3, 1, 2, 3);
+        for (int i = 0; i < storesOfHostsB.size(); i++) {
+            for (NodeId node : NodeId.ofStore(storesOfHostsB.get(i), 1).getGroupMembers()) {
+                assertThat(DenseHostOptions.createJavaOptions(directory, node, 1))
+                        .contains("-Descrow.preferred.leader=" + expectedLeaders.get(i));
+            }
+        }
+    }
+
     private List<String> createOptions(NodeId node, int coreCount) {
-        return StoreCompiler.createJavaOptions(new DeploymentDirectory(root), node, coreCount);
+        return DenseHostOptions.createJavaOptions(new DeploymentDirectory(root), node, coreCount);
     }
 }
