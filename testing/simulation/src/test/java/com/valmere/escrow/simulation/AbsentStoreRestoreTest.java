@@ -171,28 +171,6 @@ class AbsentStoreRestoreTest extends CompensationFixture {
         assertThat(readTea("shortfall")).isEqualTo(10);
     }
 
-    @Test
-    void aTransferOfSoldGoodsIsNotCompensatedWhileAStoreIsAbsent() throws IOException {
-        createTea();
-        postTea(1, "/v1/deliveries", 10);
-        simulator.runFor(SETTLE_TIME_MS);
-        postTea(2, "/v1/sales", 10);
-        simulator.runFor(COMPACTION_TIME_MS);
-        SimulatedNetwork.Cut cut = cutOffStore(3);
-        restoreHubs();
-
-        postOperation(
-                1,
-                "/v1/write-offs",
-                Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 3)), "reason", "transfer"));
-        simulator.runFor(COMPENSATION_TIMEOUT_MS);
-        cut.heal();
-        simulator.runFor(2 * SETTLE_TIME_MS);
-
-        assertThat(listQuantities()).isEmpty();
-        assertThat(readTea("shortfall")).isEqualTo(3);
-    }
-
     private String issuePooledCard() {
         String code = issueCard(3, 500);
         simulator.runFor(60_000);

@@ -83,7 +83,7 @@ public final class SumApplier {
     private final Refills refills;
     private final Session session;
     private final boolean isBacklog;
-    /** Whether {@link RestoredBacklogs} divides the overrun. A backlog can then repeat write-offs that a lost ledger had covered. */
+    /** Whether the merge can repeat write-offs that a lost ledger had covered. {@link RestoredBacklogs} then divides the overrun. */
     private final boolean isRestored;
 
     private final LongSortedSet overdrawnKeys = new LongAVLTreeSet();
@@ -152,7 +152,7 @@ public final class SumApplier {
             long spent = spending.get(key);
             long unsold = Math.clamp(Math.max(unsoldUnits.get(key), writtenOffUnits.get(key)), 0, Math.max(0, spent));
             long uncovered = Math.min(debit, spent - Math.clamp(credits.get(key), 0, unsold));
-            long compensable = isBacklog && isRestored ? uncovered : Math.min(debit, spent - unsold);
+            long compensable = isRestored ? uncovered : Math.min(debit, spent - unsold);
             consumer.accept(key, compensable, uncovered - compensable);
         });
     }
