@@ -14,4 +14,13 @@ Fault seed 92000003 found it, as the only failure among 360 new runs of the simu
 
 A tester (a model) traced seeds 91000067 and 91000113 of `dd60e90a` to `FoundLimitModel`: a compensated loss still offsets a later shortfall, and a loss is compared with the
 balance before its backlog's debits. Its two changes were tried and withdrawn. A reviewer (a model) found them looser than the rule: any compensation would settle the loss, and later
-debits would count too. Those seeds have other schedules now, so a new seed can still fail in these two ways.
+debits would count too.
+
+The model now has narrower rules, with which both seeds pass at `dd60e90a`:
+
+| Error | Rule |
+|---|---|
+| A settled loss offset a later shortfall | A loss is settled once every missing unit is debt or shortfall. A compensation alone settles nothing. |
+| A loss was compared only with the balance before its backlog | It is also compared with the balance before its own report, whose end the shard's cursor shows. Later debits do not count. |
+
+The model also kept losses by Raft index, so it raised the limit once for each command of a batch. It now keeps them by command, which is stricter.

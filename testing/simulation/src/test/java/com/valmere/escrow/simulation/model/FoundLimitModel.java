@@ -2,14 +2,18 @@ package com.valmere.escrow.simulation.model;
 
 import static com.valmere.escrow.simulation.model.Promise.P2;
 
+import com.valmere.escrow.simulation.model.ItemBalanceModel.Loss;
 import com.valmere.escrow.simulation.model.LedgerStep.KeyState;
 import com.valmere.escrow.simulation.model.LedgerStep.Slice;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** Checks that sales with goods in hand stay within {@code found_limit}, which only a merged count renews. */
@@ -105,6 +109,7 @@ final class FoundLimitModel {
     private long[] computeExtraLimits(Key item, ItemBalanceModel itemModel) {
         List<LedgerStep> steps = shardOfItem.apply(item).getSteps();
         long[] extraLimits = new long[steps.size()];
+        Map<Integer, NavigableSet<Long>> reportEnds = new HashMap<>();
         long unsettledLoss = 0;
         // The part of the losses that the cap has withheld. Their shortfall can release it, under a new cap.
         long cappedLoss = 0;
@@ -112,9 +117,12 @@ final class FoundLimitModel {
             LedgerStep previous = steps.get(index - 1);
             LedgerStep step = steps.get(index);
             KeyState state = step.getState(item);
-            OptionalLong countLoss = itemModel.findLoss(step);
-            long loss = countLoss.orElse(0);
-            long excessLoss = loss > Math.max(0, previous.getState(item).balance()) ? loss : 0;
+            step.sessions()
+                    .forEach(session -> reportEnds
+                            .computeIfAbsent(session.getStore(), _ -> new TreeSet<>())
+                            .add(session.getCursor()));
+            long excessLoss = sumExcessLosses(
+                    item, itemModel.listLosses(step), previous.getState(item).balance(), reportEnds);
             long newShortfall =
                     Math.max(0, state.shortfall() - previous.getState(item).shortfall());
             unsettledLoss += excessLoss;
@@ -122,19 +130,48 @@ final class FoundLimitModel {
             long raise = excessLoss + released + Math.max(0, newShortfall - unsettledLoss);
             unsettledLoss = Math.max(0, unsettledLoss - newShortfall);
             extraLimits[index] = extraLimits[index - 1];
-            if (raise > 0 || countLoss.isPresent()) {
+            if (raise > 0 || !itemModel.listLosses(step).isEmpty()) {
                 long located = state.slices().stream()
                         .mapToLong(Slice::getStockOrZero)
                         .filter(stock -> stock > 0)
                         .sum();
                 extraLimits[index] = Math.clamp(located - state.balance(), 0, extraLimits[index] + raise);
             }
-            // Credits that cover a loss settle it, so a later shortfall has another cause.
-            unsettledLoss = state.balance() >= 0 ? 0 : Math.min(unsettledLoss, extraLimits[index]);
+            // A loss is settled once every missing unit is, so a later shortfall has another cause.
+            unsettledLoss = -state.balance() <= state.debt() + state.shortfall()
+                    ? 0
+                    : Math.min(unsettledLoss, extraLimits[index]);
             cappedLoss = unsettledLoss == 0
                     ? 0
                     : cappedLoss - released + Math.clamp(extraLimits[index - 1] + raise - extraLimits[index], 0, raise);
         }
         return extraLimits;
+    }
+
+    /**
+     * Sums the losses of the reports of one step that exceed the balance before that step or before their report.
+     *
+     * @param reportEnds the positions at which each store's reports have ended
+     */
+    private static long sumExcessLosses(
+            Key item, List<Loss> losses, long openingBalance, Map<Integer, NavigableSet<Long>> reportEnds) {
+        Map<Long, List<Loss>> lossesByReport = losses.stream()
+                .collect(Collectors.groupingBy(
+                        loss -> reportEnds
+                                .get(loss.operation().store)
+                                .ceiling(loss.operation().getPosition()),
+                        TreeMap::new,
+                        Collectors.toList()));
+        long balance = openingBalance;
+        long excessLoss = 0;
+        for (List<Loss> report : lossesByReport.values()) {
+            long loss = report.stream().mapToLong(Loss::quantity).sum();
+            excessLoss += loss > Math.max(0, Math.min(openingBalance, balance)) ? loss : 0;
+            balance += report.stream()
+                            .mapToLong(entry -> entry.operation().getNetChange(item))
+                            .sum()
+                    - loss;
+        }
+        return excessLoss;
     }
 }

@@ -13,11 +13,11 @@ import com.valmere.escrow.simulation.model.StockRecordModel.Sums;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
@@ -40,7 +40,7 @@ final class ItemBalanceModel {
     private final Map<String, Long> precedingCountStampByKey = new HashMap<>();
 
     /** By the ledger index of each merge that has added a count or changed a count's difference: the units that it added to losses. */
-    private final Map<Long, Long> lossByLedgerIndex = new HashMap<>();
+    private final IdentityHashMap<LedgerStep, List<Loss>> lossesByStep = new IdentityHashMap<>();
 
     /** By store and stamp: the stamp under which each difference was merged. It differs if the store's clock was far ahead. */
     private final Map<List<Long>, Long> mergedStamps = new HashMap<>();
@@ -153,23 +153,25 @@ final class ItemBalanceModel {
                                 : stampMs)));
     }
 
-    /** Returns what {@code step} has added to the losses of counts, or nothing if it has changed no count. */
-    OptionalLong findLoss(LedgerStep step) {
-        Long loss = lossByLedgerIndex.get(step.ledgerIndex());
-        return loss == null ? OptionalLong.empty() : OptionalLong.of(loss);
+    /** What {@code operation} has added to the losses of counts. It may be 0. */
+    record Loss(TillOperation operation, long quantity) {}
+
+    /** Returns an element for each operation of {@code step}, or none if it has changed no count. */
+    List<Loss> listLosses(LedgerStep step) {
+        return lossesByStep.getOrDefault(step, List.of());
     }
 
     private void applyOperations(LedgerStep step, List<TillOperation> operations) {
         List<Difference> oldDifferences = streamDifferences().toList();
-        long loss = 0;
+        List<Loss> losses = new ArrayList<>();
         for (TillOperation operation : operations) {
             StockRecordModel record = getRecord(operation.store);
             long oldLoss = record.sumLosses();
             record.applyOperation(operation);
-            loss += Math.max(0, record.sumLosses() - oldLoss);
+            losses.add(new Loss(operation, Math.max(0, record.sumLosses() - oldLoss)));
         }
         if (!streamDifferences().toList().equals(oldDifferences)) {
-            lossByLedgerIndex.put(step.ledgerIndex(), loss);
+            lossesByStep.put(step, losses);
         }
     }
 

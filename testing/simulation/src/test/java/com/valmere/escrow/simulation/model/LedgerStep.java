@@ -90,13 +90,14 @@ public record LedgerStep(
             long adjusted,
             long held,
             long unlocated,
+            long debt,
             long shortfall,
             long reserved,
             List<Slice> slices,
             long oversellLimit,
             boolean isParked,
             boolean isBlocked) {
-        static final KeyState ABSENT = new KeyState(-1, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, true, false);
+        static final KeyState ABSENT = new KeyState(-1, 0, 0, 0, 0, 0, 0, 0, 0, List.of(), 0, true, false);
 
         long getHubCredits() {
             return imported + adjusted;
@@ -237,6 +238,7 @@ public record LedgerStep(
                             item.getAdjusted(),
                             item.getHeld(),
                             item.getUnlocated(),
+                            item.getDebt(),
                             item.getShortfall(),
                             item.getReserved(),
                             slices,
@@ -255,6 +257,7 @@ public record LedgerStep(
                                 view.getImported(),
                                 0,
                                 view.getHeld(),
+                                0,
                                 0,
                                 0,
                                 0,
