@@ -28,6 +28,9 @@
   The store's state and the session protocol have new fields, from version 5.
 - **Open.** A store that was connected at the loss and stays absent still stops the older cards, and the doubtful compensations. No disk that the hubs can reach
   shows what it has spent or booked.
+  For an account, take a store that was cut off before the loss and redeems 9 points, and a restored balance of -10 with its compensation. In one history, the absent store had reported
+  points that raised the balance to 5, which reached the allowance, so the overrun is 4. In the other it had not, and an older allowance paid, so it is 9. Compensating at once whenever
+  the redeeming store was inactive was examined and not built: allowances travel without a session, and no store records which page it has spent.
 - **Tests.** `AbsentStoreRestoreTest`, `regressions/unconnected_store_defers_compensations.py`. `HubRestoreTest.grantOfTheLostTailThatIsGrantedAgainIsCompensated` and
   `LossyRestoreDecisionTest.compensationNamesACardThatWasSpentUnderBothLedgers` required the second payment after `--force`. They now assert its refusal, and reach the
   same compensation by declaring the store lost and salvaging its disks later.

@@ -22,6 +22,8 @@ tried to find a record that would separate them. [The salvage](exact-salvage.md)
 | A sequence that release 0.2.0 has pruned | The pruned request was this one | It was another | The block has no hash. The salvage lists the operation. |
 | A loss follows another store's count of 0, while a backorder is reserved | The goods went to that store's other customers, so the backorder is open | That store had unrecorded goods, and the loss includes the handover | No operation records a handover. [The reserve](backorder-reserve.md) has the numbers. |
 | Migrated hubs have an item with 20 imported units, an adjustment of 20, and a store's record of 20. A backlog has a gain of 5 from before the adjustment. | The record's row followed the adjustment, so the gain located imported units: 40 | It preceded the gain, which therefore found new units: 45 | With a stock import before the gain and another after the adjustment, the feed has both times, but [only a hash of their rows](migrated-periods.md). A count of 0.2.0 in the row's place is undecidable only once its history is pruned: see [below](#a-count-of-release-020). |
+| A void of a delivery of eggs, a count of 24 milk, and a delivery of 24 milk | The eggs were a mistyped sku, so the count includes the milk | The eggs never came, and the milk is new | Only the till knows, and `replaces` is where it can say so. |
+| A void of 240 units, a count of 4, and a delivery of 24 | The right delivery had 24, of which 20 were stolen | None came, 4 were unrecorded, and the 24 are new | The same |
 | A damaged file of truncated entries | It held an acknowledged sale | It held none | The salvage lists the file. A second copy would only move the case to two flipped bits. |
 | A retired store's salvage is lost, and so is the deployment directory's record | The salvage ran after the copy | It never ran | A retired store has no node. `finish-restore` lists all retired stores. |
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The right delivery or write-off after a mistyped one leaves the records as if it had been booked first. */
@@ -45,6 +46,29 @@ class RebookingTest {
         postLine("deliveries", "milk", 24);
 
         assertThat(getStock("milk")).isEqualTo(countedQuantity);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aCountedDeliveryOfAMistypedSkuIsNotBookedTwice() {
+        postVoid(postLine("deliveries", "eggs", 24));
+        postCount("milk", 24);
+
+        postLine("deliveries", "milk", 24);
+
+        assertThat(getStock("milk")).isEqualTo(24);
+    }
+
+    /** The right delivery had 24 units, of which 20 were stolen before the count. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aRebookingAfterAnUnbookedLossIsNotBookedTwice() {
+        postVoid(postLine("deliveries", "milk", 240));
+        postCount("milk", 4);
+
+        postLine("deliveries", "milk", 24);
+
+        assertThat(getStock("milk")).isEqualTo(4);
     }
 
     @Test

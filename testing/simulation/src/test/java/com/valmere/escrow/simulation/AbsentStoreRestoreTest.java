@@ -10,6 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A store that is absent after a restore holds back only what the lost hubs can have exchanged with it. */
 class AbsentStoreRestoreTest extends CompensationFixture {
@@ -169,6 +170,22 @@ class AbsentStoreRestoreTest extends CompensationFixture {
 
         assertThat(listQuantities()).isEmpty();
         assertThat(readTea("shortfall")).isEqualTo(10);
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anAbsentStoreThatWasConnectedHoldsBackNoCompensationOfAnAccount() throws IOException {
+        SimulatedNetwork.Cut sellerCut = cutOffStore(2);
+        postOperation(2, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 10));
+        postOperation(1, "/v1/sales", Map.of("lines", List.of(), "account", ACCOUNT, "redeem_points", 1_000));
+        simulator.runFor(COMPACTION_TIME_MS);
+        cutStoreAtOnce(3);
+        HostSteps.destroyAndRestoreHubs(simulator, cluster);
+
+        sellerCut.heal();
+        simulator.runFor(COMPENSATION_TIMEOUT_MS);
+
+        assertThat(listQuantities()).containsExactly(10L);
     }
 
     private String issuePooledCard() {

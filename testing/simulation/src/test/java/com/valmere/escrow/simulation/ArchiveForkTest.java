@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Faults that gave the hubs' archives different branches of store 1, before a store uploaded only what its home shard has merged. */
@@ -248,6 +249,18 @@ class ArchiveForkTest extends SalvageFixture {
         assertBalances(1);
     }
 
+    /** No archive has the branch that the shards have merged, and the store's log still has it. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void archivesThatAllDifferFromTheLedgerAreRepaired() throws IOException {
+        forkArchives(HOME_NODES, 1, 10);
+
+        salvageStore();
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertCleanAudit();
+    }
+
     @Test
     void longBranchOfADiscardedArchiveIsSalvaged() throws IOException {
         int saleCount = 40;
@@ -272,26 +285,31 @@ class ArchiveForkTest extends SalvageFixture {
         return forkArchiveOfHub3(1);
     }
 
-    /** Returns the logs of the branch that only hub 3 has archived. Each branch has {@code saleCount} sales. */
     private List<StoppedLog> forkArchiveOfHub3(int saleCount) throws IOException {
+        return forkArchives(List.of(HOME_NODES.getLast()), saleCount, 1);
+    }
+
+    /** Returns the logs of the branch that only {@code nodes} have archived. Each branch has {@code saleCount} sales. */
+    private List<StoppedLog> forkArchives(List<NodeId> nodes, int saleCount, long archivedQuantity) throws IOException {
         Map<NodeId, SimulatedDisk> initialBackups = createBackups(cluster.getNodeIds());
-        IntStream.range(0, saleCount).forEach(_ -> sellItems(1, 1));
+        IntStream.range(0, saleCount).forEach(_ -> sellItems(1, archivedQuantity));
         simulator.runFor(SETTLE_TIME_MS);
-        NodeId node = NodeId.ofHub(3, Keys.getHomeShard(1, SHARD_COUNT));
-        SimulatedDisk otherDisk = simulator.getHost(node).getDisk().copy();
+        SimulatedDisk otherDisk = simulator.getHost(nodes.getFirst()).getDisk().copy();
         List<StoppedLog> logs = copyLogs();
         restoreBackups(cluster.getNodeIds(), initialBackups);
         simulator.runFor(SETTLE_TIME_MS);
         IntStream.range(0, saleCount).forEach(_ -> sellItems(1, 1));
         simulator.runFor(SETTLE_TIME_MS);
-        simulator.getHost(node).crash();
-        HostSteps.deleteArchive(simulator, node);
-        for (String path : otherDisk.listAllPaths().stream()
-                .filter(name -> name.startsWith("archive/"))
-                .toList()) {
-            copyFile(otherDisk, simulator.getHost(node).getDisk(), path);
+        for (NodeId node : nodes) {
+            simulator.getHost(node).crash();
+            HostSteps.deleteArchive(simulator, node);
+            for (String path : otherDisk.listAllPaths().stream()
+                    .filter(name -> name.startsWith("archive/"))
+                    .toList()) {
+                copyFile(otherDisk, simulator.getHost(node).getDisk(), path);
+            }
         }
-        cluster.startNode(node);
+        nodes.forEach(cluster::startNode);
         simulator.runFor(SETTLE_TIME_MS);
         return logs;
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.valmere.escrow.hub.backup.BackupLocation;
 import com.valmere.escrow.hub.backup.SimulatedRepository;
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.Skus;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.runtime.http.Json;
@@ -105,12 +106,32 @@ class IncompleteRepositoryTest extends ResetFixture {
     @Test
     void aStoreRevealsALostAdjustmentAfterAnElection() throws IOException {
         adjustItem("lost");
+
+        assertLossIsRevealedAfterAnElection(Skus.getShard("apple", SHARD_COUNT));
+    }
+
+    @Test
+    void aStoreRevealsALostImportOfAccountsAfterAnElection() throws IOException {
+        importAccount("880042", 500);
+
+        assertLossIsRevealedAfterAnElection(Keys.getShard(Keys.ofAccount("880042"), SHARD_COUNT));
+    }
+
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aStoreRevealsALostOpeningOfAStoreAfterAnElection() throws IOException {
+        callHub("PUT", "/v1/stores/4", Map.of());
+
+        assertLossIsRevealedAfterAnElection(1);
+    }
+
+    private void assertLossIsRevealedAfterAnElection(int shard) throws IOException {
         loseHubsAndObjects("/");
         STORES.forEach(this::restartStore);
 
         restoreShards(false);
 
-        assertThat(awaitsFinishRestore(Skus.getShard("apple", SHARD_COUNT))).isTrue();
+        assertThat(awaitsFinishRestore(shard)).isTrue();
     }
 
     @Test

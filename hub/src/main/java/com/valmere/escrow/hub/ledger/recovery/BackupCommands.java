@@ -137,7 +137,9 @@ public record BackupCommands(
     private void releaseOutputs(long ledgerIndex) {
         restores.getReconnections().confirmThrough(ledgerIndex);
         intents.releaseDecisions(ledgerIndex);
-        stagedCommands.executeCommands(ledgerIndex, executor);
+        if (stagedCommands.executeCommands(ledgerIndex, executor)) {
+            restores.getReconnections().sendBackedUpIndex();
+        }
     }
 
     /** Without a repository, the store of a charge gets an empty directive for each attempt, by which it later reveals older disks. */

@@ -84,12 +84,15 @@ public final class StagedCommands {
         return commands.isEmpty();
     }
 
-    /** Passes the commands that were staged through {@code ledgerIndex} to {@code executor}. */
-    public void executeCommands(long ledgerIndex, Function<LedgerCommand, CommandResult.Builder> executor) {
+    /** Passes the commands that were staged through {@code ledgerIndex} to {@code executor}. Returns whether there were any. */
+    public boolean executeCommands(long ledgerIndex, Function<LedgerCommand, CommandResult.Builder> executor) {
+        boolean hasExecuted = false;
         while (!commands.isEmpty() && commands.getFirst().getId().getLedgerIndex() <= ledgerIndex) {
             StagedCommand staged = commands.removeFirst();
             results.addResult(staged.getId().getNumber(), executor.apply(staged.getCommand()));
+            hasExecuted = true;
         }
+        return hasExecuted;
     }
 
     public CommandResult.Builder getResult(StagedCommandId id) {

@@ -6,6 +6,7 @@ import com.valmere.escrow.hub.ledger.common.LedgerClock;
 import com.valmere.escrow.hub.wire.LedgerImage;
 import com.valmere.escrow.hub.wire.ReconnectionImage;
 import com.valmere.escrow.protocol.FormatFeature;
+import com.valmere.escrow.protocol.wire.CompensationCopies;
 import com.valmere.escrow.protocol.wire.Directive;
 import java.util.BitSet;
 import java.util.List;
@@ -93,11 +94,23 @@ public final class Reconnections {
         }
     }
 
+    /** Gives some witnesses an empty directive, with which they commit the backed-up index, and so reveal a repository that lacks it. */
+    public void sendBackedUpIndex() {
+        for (Session witness : listWitnesses(0, FormatFeature.DURABLE_BACKED_UP_INDEX)) {
+            witness.getDirectives()
+                    .add(Directive.newBuilder().setCompensations(CompensationCopies.getDefaultInstance()));
+        }
+    }
+
     /** Returns the witnesses with {@code feature} that follow {@code session} by number, which spreads the load. None without a backup. */
     public List<Session> listWitnesses(Session session, FormatFeature feature) {
+        return listWitnesses(session.getStore(), feature);
+    }
+
+    private List<Session> listWitnesses(int store, FormatFeature feature) {
         return Stream.concat(
-                        sessions.getAll().stream().filter(other -> other.getStore() > session.getStore()),
-                        sessions.getAll().stream().filter(other -> other.getStore() < session.getStore()))
+                        sessions.getAll().stream().filter(other -> other.getStore() > store),
+                        sessions.getAll().stream().filter(other -> other.getStore() < store))
                 .filter(other -> other.isLive()
                         && !other.isRetiring()
                         && isConfirmed(other)
