@@ -37,7 +37,8 @@ public final class HistorySums {
             Kind.KIND_DRAWN,
             Kind.KIND_GAIN,
             Kind.KIND_LOSS,
-            Kind.KIND_BLOCK);
+            Kind.KIND_BLOCK,
+            Kind.KIND_SHORTFALL_CAUSE);
     private static final int PAGE_ROW_COUNT = 65_536;
 
     private final Long2LongOpenHashMap sold = new Long2LongOpenHashMap();
@@ -49,15 +50,18 @@ public final class HistorySums {
     private final Long2LongOpenHashMap gains = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap losses = new Long2LongOpenHashMap();
     private final Long2LongOpenHashMap blocks = new Long2LongOpenHashMap();
+    private final Long2LongOpenHashMap shortfallCauses = new Long2LongOpenHashMap();
 
     /** Adds the effect of {@code recorded} on the keys for which {@code isWithinCut} is true. */
     public void addOperation(RecordedOperation recorded, LongPredicate isWithinCut) {
-        recorded.stock().effects().forEach(effect -> addEffect(effect, isWithinCut));
+        boolean isInHand = recorded.request().operation() instanceof Operation.Sale sale && sale.hasGoodsInHand();
+        recorded.stock().effects().forEach(effect -> addEffect(effect, isInHand, isWithinCut));
         BalanceChanges.forEachChange(recorded, (kind, key, amount) -> addBalanceChange(kind, key, amount, isWithinCut));
         switch (recorded.request().operation()) {
             case Operation.Sale sale -> {
                 addSale(sale, 1, isWithinCut);
                 addLines(changes, recorded.foundLines(), 1, isWithinCut);
+                addLines(shortfallCauses, recorded.foundLines(), 1, isWithinCut);
             }
             case Operation.VoidSale _ -> {
                 addSale(recorded.voidedSale(), -1, isWithinCut);
@@ -70,7 +74,10 @@ public final class HistorySums {
             case Operation.Return saleReturn ->
                 addLines(changes, saleReturn.lines(), saleReturn.restock() ? 1 : 0, isWithinCut);
             case Operation.Delivery delivery -> addLines(changes, delivery.lines(), 1, isWithinCut);
-            case Operation.WriteOff writeOff -> addLines(changes, writeOff.lines(), -1, isWithinCut);
+            case Operation.WriteOff writeOff -> {
+                addLines(changes, writeOff.lines(), -1, isWithinCut);
+                addLines(shortfallCauses, writeOff.lines(), 1, isWithinCut);
+            }
             // The shard records the effect of a count as an adjustment.
             case Operation.Count _ -> {}
             case BalanceOperation change ->
@@ -93,6 +100,7 @@ public final class HistorySums {
             case KIND_GAIN -> gains;
             case KIND_LOSS -> losses;
             case KIND_BLOCK -> blocks;
+            case KIND_SHORTFALL_CAUSE -> shortfallCauses;
             case KIND_BOOK, UNRECOGNIZED -> throw new IllegalArgumentException("unknown kind of sum");
         };
     }
@@ -154,11 +162,18 @@ public final class HistorySums {
         return pages;
     }
 
-    private void addEffect(StockEffect effect, LongPredicate isWithinCut) {
+    private void addEffect(StockEffect effect, boolean isInHand, LongPredicate isWithinCut) {
         switch (effect.kind()) {
             case OPEN_FOUND -> add(openFound, effect.itemKey(), effect.quantity(), isWithinCut);
-            case DRAWN -> add(drawn, effect.itemKey(), effect.quantity(), isWithinCut);
-            case GAIN -> add(gains, effect.itemKey(), effect.quantity(), isWithinCut);
+            case DRAWN -> {
+                add(drawn, effect.itemKey(), effect.quantity(), isWithinCut);
+                add(shortfallCauses, effect.itemKey(), isInHand ? Math.max(0, effect.quantity()) : 0, isWithinCut);
+            }
+            case WITHDRAWN -> add(shortfallCauses, effect.itemKey(), effect.quantity(), isWithinCut);
+            case GAIN -> {
+                add(gains, effect.itemKey(), effect.quantity(), isWithinCut);
+                add(shortfallCauses, effect.itemKey(), Math.max(0, -effect.quantity()), isWithinCut);
+            }
             case LOSS -> add(losses, effect.itemKey(), effect.quantity(), isWithinCut);
             default -> {}
         }

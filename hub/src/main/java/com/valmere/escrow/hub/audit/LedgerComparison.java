@@ -55,6 +55,8 @@ final class LedgerComparison {
                 compensatedByKey.mergeLong(compensation.getKey(), compensation.getQuantity(), Long::sum));
         ledger.forEachItemDebt(
                 item -> compareDebt(item, compensatedByKey.get(item.key())).ifPresent(this::addDifference));
+        ledger.forEachUncountedShortfall(
+                (key, quantity) -> compareShortfall(key, quantity, sums).ifPresent(this::addDifference));
         reportKeysMissingFromLedger();
         reportMissingBlocks(ledger);
         listUnbookedRebuilds().stream()
@@ -174,6 +176,16 @@ final class LedgerComparison {
                 ? Optional.of(createDifference(item.key(), expectedDebt)
                         .setField("compensated debt")
                         .setLedgerValue(compensatedDebt))
+                : Optional.empty();
+    }
+
+    /** A shortfall beyond the counts' losses needs as many units of other causes in the history. Otherwise it is an overrun. */
+    static Optional<ShardAudit.Difference.Builder> compareShortfall(long key, long quantity, HistorySums sums) {
+        long causes = sums.getSums(Kind.KIND_SHORTFALL_CAUSE).get(key);
+        return quantity > causes
+                ? Optional.of(createDifference(key, causes)
+                        .setField("uncounted shortfall")
+                        .setLedgerValue(quantity))
                 : Optional.empty();
     }
 

@@ -72,6 +72,7 @@ public final class Pruner {
         Checkpoint.Builder next = Checkpoint.newBuilder()
                 .setNumber(previous.getNumber() + 1)
                 .setPositions(positions)
+                .setHasShortfallCauses(ledger.hasShortfallCauses())
                 .setDeletablePositions(ledger.getDeletablePositions());
         for (PendingDeletion deletion : deletions) {
             if (deletionDelayDays == 0 || nowMs - deletion.getSavedAtMs() >= deletionDelayDays * DAY_MS) {

@@ -15,6 +15,8 @@ import com.valmere.escrow.hub.wire.RebuildsImage;
 import com.valmere.escrow.hub.wire.UnconfirmedReport;
 import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.SliceDigest;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
@@ -80,6 +82,7 @@ public final class LedgerView implements AutoCloseable {
     private final long[] mergedPositions;
     private final long compensationCount;
     private final LongSet unsettledKeys;
+    private final Long2LongMap uncountedShortfalls = new Long2LongLinkedOpenHashMap();
 
     LedgerView(int shardNumber, Shard shard) {
         this.shardNumber = shardNumber;
@@ -93,6 +96,18 @@ public final class LedgerView implements AutoCloseable {
         lossyRestoreTimeMs = shard.backupCommands.createView().getLastLossyRestoreTimeMs();
         compensationCount = shard.records.compensations.getSize();
         unsettledKeys = findUnsettledKeys(shard);
+        // After a restore, a rebuild or a salvage, credits that the history lacks can have covered a connected sale.
+        if (hasShortfallCauses()
+                && shard.restores.getIncarnation() == 0
+                && rebuilds.getRebuildsCount() + rebuilds.getMergedHistoriesCount() == 0) {
+            for (int index = 0; index < table.getItemCount(); index++) {
+                Item item = table.getItem(index);
+                long quantity = shard.stock.countUncountedShortfall(item);
+                if (quantity > 0) {
+                    uncountedShortfalls.put(item.getKey(), quantity);
+                }
+            }
+        }
         List<Session> sessions = shard.sessions.getAll();
         mergedPositions = new long[sessions.isEmpty() ? 0 : sessions.getLast().getStore() + 1];
         for (Session session : sessions) {
@@ -234,6 +249,16 @@ public final class LedgerView implements AutoCloseable {
                     item.getCompensated(),
                     !unsettledKeys.contains(item.getKey())));
         }
+    }
+
+    /** Returns whether the sums of the pruned history, if there is any, include the causes of shortfalls. */
+    public boolean hasShortfallCauses() {
+        return checkpoint.getNumber() == 0 || checkpoint.getHasShortfallCauses();
+    }
+
+    /** Passes each item's key and the part of its shortfall that the history must explain. */
+    public void forEachUncountedShortfall(BiConsumer<Long, Long> consumer) {
+        uncountedShortfalls.forEach(consumer);
     }
 
     public void forEachItemSums(BiConsumer<Long, ItemSums> consumer) {

@@ -14,8 +14,10 @@ import com.valmere.escrow.protocol.Operation;
 import com.valmere.escrow.protocol.RecordedOperation;
 import com.valmere.escrow.protocol.TillRequest;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CompensationAuditTest {
     private static final long KEY = 7;
@@ -91,6 +93,28 @@ class CompensationAuditTest {
         }
 
         assertThat(sales.compareCompensations().getDifferenceCount()).isEqualTo(differenceCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false", "4, true"})
+    void aSaleWithoutGoodsInHandExplainsNoShortfall(long shortfall, boolean hasDifference) {
+        HistorySums sums = new HistorySums();
+        sums.addOperation(createRecord(1, Mode.PARTITIONED, createSale(9)), _ -> true);
+        sums.addOperation(createRecord(2, Mode.PARTITIONED, new Operation.WriteOff(createLines(3), true)), _ -> true);
+
+        assertThat(LedgerComparison.compareShortfall(KEY, shortfall, sums).isPresent())
+                .isEqualTo(hasDifference);
+    }
+
+    /** The store has stock of its own for a connected write-off, so that leaves no shortfall. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void anOldWriteOffExplainsNoLaterShortfall() {
+        HistorySums sums = new HistorySums();
+        sums.addOperation(createRecord(1, Mode.CONNECTED, new Operation.WriteOff(createLines(3), true)), _ -> true);
+        sums.addOperation(createRecord(2, Mode.PARTITIONED, createSale(9)), _ -> true);
+
+        assertThat(LedgerComparison.compareShortfall(KEY, 3, sums)).isPresent();
     }
 
     private static Compensation createCompensation(long after, long last, long backlogEnd) {

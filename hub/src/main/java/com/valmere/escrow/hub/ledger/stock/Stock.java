@@ -188,6 +188,20 @@ public final class Stock {
         return Math.max(0, Math.min(limit, drawnInHand - Math.max(0, unlocated)));
     }
 
+    /** Returns the shortfall beyond the counts' losses, or 0 after an adjustment, whose reversal leaves no sum. */
+    public long countUncountedShortfall(Item item) {
+        long shortfall = item.getSums().get(Field.SHORTFALL);
+        return shortfall == 0 || balances.periods().listPeriods(item).size() > 1
+                ? 0
+                : Math.max(
+                        0,
+                        shortfall
+                                - balances.periods()
+                                        .listPeriods(item)
+                                        .getFirst()
+                                        .getLoss());
+    }
+
     public RecentMerges getRecentMerges() {
         return balances.recentMerges();
     }

@@ -61,6 +61,9 @@ final class BatchRun {
         }
         runItemSteps();
 
+        if (runsBySku.values().iterator().next().judge.knowledge.isChainConnected()) {
+            chain.requireCleanAudit();
+        }
         Set<String> listedSkus = chain.listReportedSkus();
         Map<Scenario, Result> results = new LinkedHashMap<>();
         for (ItemRun run : runsBySku.values()) {

@@ -142,6 +142,20 @@ final class OracleChain {
                 .collect(toSet());
     }
 
+    /** Throws if the audit finds a difference. Call it only while all stores are connected. */
+    void requireCleanAudit() {
+        JsonNode audit;
+        do {
+            audit = await(sendRequest(HUB, "PUT", "/v1/audits/1", Map.of(), null))
+                    .requireBody();
+        } while (audit.required("is_running").asBoolean());
+        for (JsonNode hub : audit.required("hubs")) {
+            if (!hub.required("error").isNull() || !hub.required("differences").isEmpty()) {
+                throw new IllegalStateException("expected a clean audit, got " + hub);
+            }
+        }
+    }
+
     String readMode(int store, String sku) {
         return readBody(store, "/v1/items/" + sku).required("mode").asString();
     }
