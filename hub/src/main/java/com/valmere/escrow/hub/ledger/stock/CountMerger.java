@@ -58,7 +58,10 @@ final class CountMerger {
         oldCoveredDrawn = stockRecords.getCoveredDrawn(item, session);
         oldOpenFound = stockRecords.getOpenFound(item, session);
         oldFinalFound = stockRecords.getFoundStock(item, session).getKept();
-        oldInHand = Math.max(item.getSums().getDrawnInHand(session), oldOpenFound);
+        long inHand = item.getSums().getDrawnInHand(session);
+        // The report's sales may have reached the depth of a voided sale in hand again, without the flag.
+        oldInHand = Math.max(
+                inHand - Math.clamp(inHand - oldDrawn, 0, Math.max(0, sum.spent + sum.overdraft)), oldOpenFound);
     }
 
     /** Returns the new stock of the gains that have only raised a negative record. */

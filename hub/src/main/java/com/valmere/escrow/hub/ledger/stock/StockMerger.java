@@ -289,6 +289,11 @@ final class StockMerger {
         if (sum.countTotal <= 0 && remainingDrawn < oldDrawn) {
             item.getSums().addDrawnInHand(session, remainingDrawn - oldDrawn);
         }
+        // The sale that reaches a voided depth again may lack the flag, and the voided one may have been mistyped.
+        long redrawn = reportedDrawn - oldDrawn - Math.max(0, sum.drawn);
+        if (reportsFlags && sum.countTotal <= 0 && redrawn > 0) {
+            item.getSums().addDrawnInHand(session, -redrawn);
+        }
         long drawnInHand = sum.drawnInHand;
         if (!reportsFlags) {
             // Such a store does not report the flag. Its release reserved only the units that the chain lacked.
