@@ -27,6 +27,7 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [A write-off takes no other store's goods](write-off-limit.md)
 - [Sold goods are deducted once](reserve-of-sold-goods.md)
 - [The lower balance, where a count has two explanations](provisional-losses.md)
+- [When a count frees its reserve](freed-reserve.md)
 
 ## Points and gift cards
 
@@ -52,6 +53,9 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Bounding what one store costs a shard](store-quotas.md)
 - [Orders, and the relay to a store](orders.md)
 - [Staff access: named tokens and the log of administrative actions](staff-access.md)
+- [Renewing a lease without the ledger](direct-renewals.md)
+- [The heal on shared cores](heal-on-shared-cores.md)
+- [What a storm's merge waits for](storm-wait.md)
 
 ## Replication and disks
 
@@ -70,6 +74,8 @@ of its time, and [the manual](../README.md) describes today's. The bugs that tes
 - [Snapshots](snapshots.md)
 - [The store's event log and outcomes](store-event-log.md)
 - [Cases that no record decides](undecidable-cases.md)
+- [A calm sale on a dense host](calm-sale.md)
+- [Leaders on dense hosts](leader-placement.md)
 
 ## History and the archive
 

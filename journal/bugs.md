@@ -85,6 +85,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [Missing ordered goods count as drawn from unlocated stock](bug-missing-ordered-goods-draw-unlocated-stock.md)
 - [A store cannot transfer the goods that another has sold](bug-transfer-of-sold-goods-is-refused.md)
 - [A cut's count hid its overrun of unlocated stock](bug-count-in-cut-hides-overrun.md)
+- [A repeated sale loses its flag](bug-repeated-sale-loses-flag.md)
+- [An undo's replay meets a stale state](bug-undo-replay-meets-stale-state.md)
 
 ## Points and gift cards
 
@@ -123,6 +125,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A stall after a prefetch ended a healthy lease](bug-stall-after-prefetch.md)
 - [Gift cards could cut a store off for good](bug-gift-cards-cut-store-off.md)
 - [Pickups in a cut delayed the merge](bug-pickups-in-cut-delay-merge.md)
+- [Stores that were never cut off lost their leases](bug-uncut-stores-lose-leases.md)
 
 ## Replication and disks
 
@@ -200,6 +203,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A filter of the external actions scanned all of them](bug-action-filter-scans-history.md)
 - [The outbox forgot a `Retry-After`, and could overlook a new action](bug-outbox-forgets-retry-after.md)
 - [One sale under a slow store clock failed the audit, and blocked prunes](bug-slow-clock-fails-audit.md)
+- [The audit passes when an overrun is booked as shortfall](bug-audit-trusts-shortfall.md)
 
 ## Backup and restore
 
@@ -265,6 +269,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A change of the repository stranded the history that a restore had deferred](bug-repository-change-strands-old-history.md)
 - [A connected sale got a backorder after a lost reconnection](bug-restore-backorders-connected-sale.md)
 - [A restore compensated a transfer](bug-restore-compensates-transfer.md)
+- [A repository's lost import went unnoticed](bug-lost-import-goes-unnoticed.md)
+- [A transfer was compensated while a restore was unsettled](bug-transfer-after-restore-is-compensated.md)
 
 ## Salvage, rebuild and retirement
 
@@ -333,6 +339,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A restart point exceeded one Raft command](bug-restart-point-exceeds-command.md)
 - [Two salvages out of order lost a count's gain](bug-salvage-order-loses-counted-gain.md)
 - [A salvaged void compensated a repaid debt again](bug-salvaged-void-repeats-compensation.md)
+- [A lost store left half of a transfer](bug-half-merged-transfer.md)
+- [The open orders of a lost store stayed sold](bug-lost-store-keeps-orders-sold.md)
 
 ## Upgrades and formats
 
