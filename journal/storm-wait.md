@@ -54,7 +54,7 @@ the borrows as much as it saves, [as before](storm-admission.md).
 ## Harder storms
 
 A temporary variant of the emulated stores made returns and counts, and the chain-wide stock was divided. Each row is one run of 900 stores on one shard with `--load-divisor 8`, on the six cores.
-Every run recovered by itself, lost no connected store's lease in its storm, and had a clean audit. Orders were not emulated.
+Each of these runs recovered by itself, lost no connected store's lease in its storm, and had a clean audit. Orders were not emulated. A fourth storm, with large losses, [did not recover](bug-trims-keep-shard-overloaded.md) until a fix.
 
 | Storm | Balances, s | Notes |
 |---|---|---|
@@ -73,6 +73,9 @@ The other stores' reports take 1.2 µs a key, and as much time as the backlogs i
 
 Real stores add work that emulated ones do not. A store that is live with one shard and still staging at another suspends the first session for its next sale, and
 begins another epoch later. After the heal, it also fetches the allowance changes of the whole cut. Neither was measured at scale.
+
+In a rehearsal with real stores and eight hub nodes on each VM of 8 cores, the first merges stalled the loops for 0.3 to 1 s with 80 to 225 ms of CPU time, while the optimizing compilers took 2.5 cores.
+A storm takes branches that calm traffic never does. Locally, a first storm of 150 backlogs took 7.3 s, and the second 3.8.
 
 A killed node needed 21 to 43 s to listen again, because it replays its log first. That delays the history at its hub, and no balance.
 

@@ -28,6 +28,33 @@ class LedgerCostTest {
     private record Cost(long timeUs, long tickTimeUs, long allocatedBytes) {}
 
     @Test
+    void aLateAcknowledgementOfATrimDoesNotVisitEveryStore() {
+        assertThat(measureTrimAcknowledgementBytes(2_400)).isLessThan(2 * measureTrimAcknowledgementBytes(300));
+    }
+
+    /** Returns the mean over all stores, whose standby units exceed a lowered oversell limit. */
+    private static long measureTrimAcknowledgementBytes(int storeCount) {
+        ModelChain chain = new ModelChain(storeCount);
+        long key = chain.addDeliveredItem(
+                LongStream.generate(() -> 10).limit(storeCount).toArray());
+        chain.runUntilIdle();
+        assertThat(chain.getItem(key).getHeld()).isGreaterThan(10L * storeCount);
+        chain.setOversellLimit(key, 0);
+        // The recalls become overdue, as at an overloaded shard.
+        for (int tick = 0; tick < 5; tick++) {
+            chain.applyTick();
+        }
+
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        chain.stores.forEach(chain::runRoundTrip);
+        chain.stores.forEach(chain::runRoundTrip);
+        long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+
+        assertThat(chain.getItem(key).getHeld()).isLessThanOrEqualTo(10L * storeCount);
+        return allocatedBytes / storeCount;
+    }
+
+    @Test
     void theCostOfAnEventDoesNotGrowWithTheNumberOfStores() {
         int[] storeCounts = Arrays.stream(
                         System.getProperty("cost.stores", "450,3600").split(",", -1))

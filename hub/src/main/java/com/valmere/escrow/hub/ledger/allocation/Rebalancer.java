@@ -271,7 +271,8 @@ public final class Rebalancer {
 
     /**
      * Trims standby units above the oversell limit at once, and leaves those that only the balance no longer justifies to a
-     * pass. A trim visits all stores, and every sale of an item that is selling out would need one.
+     * pass. A trim visits all stores, and every sale of an item that is selling out would need one. While many recalls are in flight, each
+     * of their acknowledgements reviews the item again, so only some reviews trim.
      *
      * @return whether any exceed those bounds, so that the item must stay watched for stores that reconnect
      */
@@ -279,7 +280,8 @@ public final class Rebalancer {
         if (!hasExcessStandby(item)) {
             return false;
         }
-        if (grants.getHeadroom(item) < 0) {
+        if (grants.getHeadroom(item) < 0
+                && recalls.isReviewDue(sessions.getHolderIndex().countRecalledStores(item.getKey()))) {
             trimStandby(item);
         } else {
             queue.addRequest(item, PassQueue.FIRST_GROUP, clock.getLedgerIndex());
@@ -293,7 +295,13 @@ public final class Rebalancer {
                 -grants.getHeadroom(item),
                 item.getTotalHeld() - supply.partitionedHeld() - SlicePlan.getMaxLiveHeld(item));
         if (excess > supply.expectedRelease()) {
-            recalls.recallStandby(item, sessions.getLiveHolders(item), excess - supply.expectedRelease());
+            List<Session> holders = sessions.getLiveHolders(item);
+            // While partitioned stores hold the excess, every review gets here, and nearly no live store has standby
+            // units left.
+            if (sessions.getHolderIndex().countRecalledStores(item.getKey()) == 0) {
+                holders.removeIf(holder -> item.getStandby(holder) <= 0);
+            }
+            recalls.recallStandby(item, holders, excess - supply.expectedRelease());
         }
     }
 
