@@ -52,8 +52,11 @@ public final class Reconnections {
         }
     }
 
-    /** Call it when the lost ledger may have served any store. */
+    /** Call it when the lost ledger may have served any store. It counts as their reconnection, which another restore may lose too. */
     void activateAll() {
+        if (!inactiveStores.isEmpty() && backup.isEnabled()) {
+            lastIndex = clock.getLedgerIndex();
+        }
         inactiveStores.clear();
     }
 
