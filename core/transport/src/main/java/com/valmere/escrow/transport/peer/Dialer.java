@@ -35,6 +35,8 @@ final class Dialer {
     private final Consumer<SocketChannel> initializer;
     private final Runnable refusalListener;
     private final Runnable retryListener;
+    private final boolean isStoreLink;
+    private final DialSchedule schedule = new DialSchedule();
     private final List<Channel> attempts = new ArrayList<>();
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffMs = MIN_BACKOFF_MS;
@@ -45,11 +47,13 @@ final class Dialer {
     Dialer(
             NettyEventLoop loop,
             Address address,
+            boolean isStoreLink,
             Consumer<SocketChannel> initializer,
             Runnable refusalListener,
             Runnable retryListener) {
         this.loop = loop;
         this.address = address;
+        this.isStoreLink = isStoreLink;
         this.resolver = new HostResolver(loop, address::resolve);
         this.initializer = initializer;
         this.refusalListener = refusalListener;
@@ -61,8 +65,9 @@ final class Dialer {
         if (backoffTimer != null) {
             return;
         }
-        setBackoffTimer(MAX_BACKOFF_MS);
         long nowMs = loop.getMonotonicTimeMs();
+        boolean isSparse = schedule.isSparse(nowMs) && attempts.stream().noneMatch(Channel::isActive);
+        setBackoffTimer(isSparse ? DialSchedule.SPARSE_INTERVAL_MS : MAX_BACKOFF_MS);
         if (nowMs - lastAttemptTimeMs < MIN_HANDSHAKE_INTERVAL_MS
                 && attempts.stream().anyMatch(Channel::isActive)) {
             return;
@@ -88,6 +93,7 @@ final class Dialer {
         // An attempt that has sent HELLO may already be in use at the peer.
         attempts.removeIf(attempt -> attempt.pipeline().get(Connection.class) != null);
         abortAttempts();
+        schedule.recordAnswer();
         backoffMs = MIN_BACKOFF_MS;
         setBackoffTimer(backoffMs);
     }
@@ -110,13 +116,28 @@ final class Dialer {
         }
         Channel channel = loop.getSockets().connect(socketAddress, initializer).channel();
         attempts.add(channel);
-        channel.closeFuture().addListener(_ -> handleClose(channel));
+        long startTimeMs = loop.getMonotonicTimeMs();
+        boolean hasShortTimeout = isStoreLink && schedule.recordAttempt(startTimeMs);
+        channel.closeFuture().addListener(_ -> handleClose(channel, startTimeMs));
+        if (hasShortTimeout) {
+            loop.schedule(DialSchedule.SPARSE_CONNECT_TIMEOUT_MS, () -> {
+                if (!channel.isActive() && attempts.remove(channel)) {
+                    channel.close();
+                }
+            });
+        }
     }
 
-    private void handleClose(Channel channel) {
+    private void handleClose(Channel channel, long startTimeMs) {
         // An attempt that ends while a newer one is pending has timed out, which says nothing about the link's current
         // state.
         if (attempts.remove(channel) && attempts.isEmpty()) {
+            long nowMs = loop.getMonotonicTimeMs();
+            // Sparse attempts do not overlap, so the last one can time out too.
+            if (schedule.isSparse(nowMs) && nowMs - startTimeMs >= DialSchedule.SPARSE_CONNECT_TIMEOUT_MS) {
+                return;
+            }
+            schedule.recordAnswer();
             backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
             setBackoffTimer(backoffMs);
             refusalListener.run();

@@ -61,7 +61,12 @@ final class Peer {
             dialer.close();
         }
         dialer = new Dialer(
-                loop, address, channel -> network.startHandshake(channel, id), this::handleRefusal, this::sendQueued);
+                loop,
+                address,
+                isStoreLink,
+                channel -> network.startHandshake(channel, id),
+                this::handleRefusal,
+                this::sendQueued);
         sendQueued();
     }
 
