@@ -3,6 +3,7 @@ package com.valmere.escrow.store;
 import static com.valmere.escrow.store.StoreFixture.createBasket;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.valmere.escrow.protocol.Mode;
 import com.valmere.escrow.protocol.wire.Report;
 import com.valmere.escrow.runtime.NodeId;
 import com.valmere.escrow.store.link.BacklogSummarizer;
@@ -30,6 +31,23 @@ class BacklogTailTest {
                 .hasSize(2)
                 .allMatch(report -> report.contains("key_count"))
                 .isEqualTo(listFirstReports(seed, WITHOUT_TAIL));
+    }
+
+    @Test
+    void aLongBacklogsEpochsBeginOneMergeAfterAnother() {
+        StoreFixture store = createStoreWithSummary(new ReportSettings(1_000, 2, 8, SUMMARIZED_EVENT_COUNT));
+        StoreState state = store.getState(store.getLeader());
+        store.simulator.getNetwork().healAll();
+        store.simulator.runUntil(
+                () -> state.getSession(1).isLive() || state.getSession(2).isLive());
+        store.hubs.queuesCompleteReports = true;
+
+        store.simulator.runFor(2_000);
+        assertThat(state.getSession(1).isLive())
+                .isNotEqualTo(state.getSession(2).isLive());
+
+        store.hubs.queuesCompleteReports = false;
+        store.simulator.runUntil(() -> state.getMode() != Mode.PARTITIONED, 1_500);
     }
 
     @Test

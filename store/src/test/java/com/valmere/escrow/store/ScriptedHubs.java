@@ -40,6 +40,8 @@ final class ScriptedHubs {
     /** Whether reports get only a receipt, as when they wait behind bulk work. */
     boolean isQueueing;
 
+    boolean queuesCompleteReports;
+
     /** The hub to which the store last announced its history. */
     int announcedHub;
 
@@ -119,7 +121,7 @@ final class ScriptedHubs {
                 continue;
             }
             HubMessage.Builder reply = HubMessage.newBuilder();
-            if (isQueueing) {
+            if (isQueueing || (queuesCompleteReports && !report.getIsPartial())) {
                 reply.addReplies(shard.createReply())
                         .getRepliesBuilder(0)
                         .getReceiptBuilder()

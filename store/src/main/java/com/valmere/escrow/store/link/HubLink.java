@@ -383,6 +383,7 @@ public final class HubLink {
             }
         }
         link.directives.addDirectives(reply);
+        reconnector.endTurn(link.shard);
         if (reply.getMode() == SessionMode.SESSION_MODE_CONNECTED) {
             link.settledEpoch = reply.getEpoch();
             link.defersSettlement = reply.getDefersSettlement();

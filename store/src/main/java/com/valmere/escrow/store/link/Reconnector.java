@@ -1,5 +1,6 @@
 package com.valmere.escrow.store.link;
 
+import com.valmere.escrow.protocol.Keys;
 import com.valmere.escrow.protocol.wire.Reply;
 import com.valmere.escrow.protocol.wire.RestartPoint;
 import com.valmere.escrow.runtime.NodeContext;
@@ -51,6 +52,10 @@ final class Reconnector {
     private final Suspensions suspensions;
     private final RestartPointLoader restartPointLoader;
     private final List<Attempt> attempts;
+    private final MergeTurns turns;
+
+    /** The shortest since the current reconnection began. */
+    private long minRoundTripMs;
 
     Reconnector(
             NodeContext context,
@@ -66,6 +71,8 @@ final class Reconnector {
         this.leases = resources.leases();
         this.maxUnstagedEventCount = resources.reportSettings().maxUnstagedEventCount();
         this.suspensions = suspensions;
+        this.turns = new MergeTurns(
+                context.shardCount(), Keys.getHomeShard(context.id().group(), context.shardCount()));
         this.restartPointLoader = new RestartPointLoader(context, committer, reporter);
         this.attempts = IntStream.rangeClosed(1, context.shardCount())
                 .mapToObj(shard -> new Attempt(shard, state.getSession(shard)))
@@ -81,6 +88,14 @@ final class Reconnector {
         Attempt attempt = attempts.get(shard - 1);
         attempt.stagingTarget = NOT_STAGING;
         attempt.firstLateReplyTimeMs = NO_LATE_REPLY;
+        if (!attempt.session.isLive()) {
+            endTurn(shard);
+        }
+    }
+
+    /** Call it when {@code shard} has merged the first report of the session's epoch. */
+    void endTurn(int shard) {
+        turns.endTurn(shard, context.loop().getMonotonicTimeMs()).ifPresent(reporter::sendProbe);
     }
 
     void addSuspension(int shard) {
@@ -128,6 +143,10 @@ final class Reconnector {
             resetter.continueReset(reply);
             return false;
         }
+        if (attempts.stream().allMatch(other -> other.stagingTarget == NOT_STAGING)) {
+            minRoundTripMs = Long.MAX_VALUE;
+        }
+        minRoundTripMs = Math.min(minRoundTripMs, context.loop().getMonotonicTimeMs() - reply.getRenewalTimeMs());
         if (attempt.stagingTarget == NOT_STAGING) {
             attempt.stagingTarget = reporter.getReportablePosition();
         }
@@ -146,10 +165,21 @@ final class Reconnector {
         if (!isDelayed && !admitLease(attempt, leaseExpiryTimeMs)) {
             return false;
         }
+        if (!isDelayed && !acquireTurn(reply)) {
+            suspensions.extendStaging(leaseExpiryTimeMs);
+            return false;
+        }
         // The lease of a delayed session only shows that the shard is reachable.
         leases.extendLease(attempt.shard, leaseExpiryTimeMs);
         attempt.resumableEpoch = isDelayed ? attempt.session.getEpoch() : NO_EPOCH;
         return !isDelayed;
+    }
+
+    /** A short backlog needs no turn. Nor does a slow link, where each turn would take seconds. */
+    private boolean acquireTurn(Reply reply) {
+        return reply.getCursor() - reply.getMergedPosition() <= maxUnstagedEventCount
+                || minRoundTripMs > context.timeouts().reportIntervalMs() / 2
+                || turns.requestTurn(reply.getShard(), context.loop().getMonotonicTimeMs());
     }
 
     /**
