@@ -44,11 +44,29 @@ but that had two gaps. A prefetch did not count. And an epoch's first report usu
 A recovering store's prefetch now counts, and a probe announces one that cannot be sent (`AdmissionTest`, `BorrowTest`). **The local runs cannot show that gain,** because their 24 hub nodes were
 limited by three cores, not by the order of their queues. There, 1 to 2% of the sales still borrowed for 8 s.
 
+## After a rehearsal
+
+On real VMs, 34 of 68 stores reconnected with the first rows' changes. The covered p99 was 395 ms in the first second, on a host that had no leader: all its nodes shook hands with three hubs within
+half a second. Then 1.5% of the sales borrowed for 8 s, while the hubs' cores compiled their merge.
+
+| Change | Test | Measured |
+|---|---|---|
+| After 30 s of silence, a store node dials a hub every 2 to 6 s, and ends the attempt before the kernel repeats its SYN. Every sixth attempt has the full timeout. | `DialScheduleTest`, which covers only the schedule | Not locally: the proxy accepts connections during a cut |
+| A store begins its next shard's epoch only once the last is merged. The other sessions stay partitioned, and answer at once. So an eighth of the redemptions wait, or 0.4% of the sales, and a shard's queue is an eighth as long. | `BacklogTailTest.aLongBacklogsEpochsBeginOneMergeAfterAnother` | With cores for the hubs, 0.6% borrowed in the worst 5 s. With three cores for 24 hub nodes it was still 2%: borrows took a second after the merge too. |
+
+| Not built | Why |
+|---|---|
+| The shard admits epochs | It needs an estimate of its queue's time, and a shard that has just been elected has none |
+| A random delay of each store's staging | It must exceed the whole merge, which the store cannot know |
+| A delayed check of the hub's certificate | The other pending attempts would connect meanwhile, and each would cost the hub a handshake |
+
 ## What it costs
 
 | Cost | Amount |
 |---|---|
 | A store that lacks the whole allowance table | 38 s for 12 million consecutive accounts, and 2 minutes for random ones, where 20 Mbit/s needs 10 and 30 s. It may be `connected` before that. A full chain's hubs already limit an import to half that rate. |
+| The end of a cut of over 30 s | Is noticed after about a second, and after up to 6 s if only one hub answers. With a round trip above 900 ms it takes up to half a minute. |
+| A backlog of over 4,096 events | The last shard's merge starts seven merges after the first, and each of those can add 4 s. The store is `partitioned` until then. |
 | A leader that becomes slow just after a noisy measurement | Is measured up to 4.5 s later |
 | A cut of over 18 minutes | Each event is encoded twice, and the hubs compact up to eight short blocks |
 | After a long cut, only a follower regains its uplink, and a hub is down | The handover may take one more check, 8 s, for each such hub |
@@ -69,6 +87,6 @@ leases than it allows. That test is fragile without them too: 4 of 12 simulator 
 
 ## What stands in the way
 
-- **The first half second.** A proxy releases all handshakes within 100 ms. They, their compilation, and the one round of measurements that they start fill the cores. Dropped SYNs spread them over a second.
+- **Cold code.** The compiler takes a host about one core for the first seconds.
 - **Redemptions wait for the merge.** [Merging before the epoch begins](redemptions-in-a-storm.md) would end that.
 - **The upload** wakes a leader about twice for each 16 KiB, whose size the hub chooses.
