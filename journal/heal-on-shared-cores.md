@@ -28,7 +28,7 @@ The nodes took 3.0 cores before the heal, and 6.1 in its first four seconds. Ear
 
 | Cause | Its cost | Change | Test |
 |---|---|---|---|
-| All three nodes fetch the allowance table at the link's rate, in messages of 32 KB, with a hand-off between threads for each part and shard, and a write for each page | 220 ms of the loops' CPU a MB, or 2 cores | At most 640 KB/s. One message to a follower, and one background task that parses and writes all shards' pages. | `AllowanceReplicaTest` |
+| All three nodes fetch the allowance table at the link's rate, in messages of 32 KB, with a hand-off between threads for each part and shard, and a write for each page | 220 ms of the loops' CPU a MB, or 2 cores | At most 640 KB/s until the store is `connected`. One message to a follower, and one background task that parses and writes all shards' pages. | `AllowanceReplicaTest` |
 | After a delay of all nodes, every store [measures its leader](slow-nodes.md). That delays all nodes. | 2.4 cores for 400 ms a round. At 5 nodes a core, the host stayed saturated for 10 s. | A measurement in which the followers were late is followed by a pause of 1.5 to 4.5 s. | `SlowLeaderTest.aSaturationOfAllHostsStartsFewRounds` |
 | The last history block is encoded at the end of the upload | 325 ms a leader, and up to 1 core for 4 s | After the first full block, a short one is prepared every 4,096 events. The next full one replaces them. | `ArchiveReplicationTest.encodesOnlyTheLastMinutesOfACutAtTheHeal` |
 | Each shard's first reply and report read an old event's hash from the disk. A retained page copies 32,000 hashes of conflicts. | 10 ms and 7 ms of a leader's loop | The hash is cached, and a page needs no conflicts. | `EventLogTest.anOldRecordsHashIsReadFromTheDiskOnce`; none for the copy |
@@ -64,7 +64,7 @@ half a second. Then 1.5% of the sales borrowed for 8 s, while the hubs' cores co
 
 | Cost | Amount |
 |---|---|
-| A store that lacks the whole allowance table | 38 s for 12 million consecutive accounts, and 2 minutes for random ones, where 20 Mbit/s needs 10 and 30 s. It may be `connected` before that. A full chain's hubs already limit an import to half that rate. |
+| A recovering store's allowance table | It is further behind when the store becomes `connected`, by what the link would have carried beyond 640 KB/s. The history has that capacity instead. |
 | The end of a cut of over 30 s | Is noticed after about a second, and after up to 6 s if only one hub answers. With a round trip above 900 ms it takes up to half a minute. |
 | A backlog of over 4,096 events | The last shard's merge starts seven merges after the first, and each of those can add 4 s. The store is `partitioned` until then. |
 | A leader that becomes slow just after a noisy measurement | Is measured up to 4.5 s later |
@@ -81,6 +81,9 @@ accounts with 25,000 changes a second, a cut of 10 minutes, and the storm's segm
 | Most passes merge only files that were never merged | 1.7 | The backlog of segments is such files |
 | A heap without interface calls, no streams, and a mask in place of a remainder | 1.2 | 15% less CPU in all, within the noise. The time is in mispredicted branches. |
 | Three passes of four merge at most 1 MiB | 1.0 | At the highest rate of changes, those passes would merge nothing |
+
+**Limiting a connected store's allowance table too.** A tester (a model) blocked an account 2 s after a heal with 12.8 MB of changes. The store, cut off again 6 s later, still redeemed it, because a block's
+page follows the whole backlog. A connected store now fetches at its link's rate again (`aStoreIsLimitedOnlyByItsLinkOnceItIsNoLongerPaced`).
 
 **The probe on a slow link.** It made the shard resend its directives sooner, so a store sends none above a round trip of 250 ms. With it, or with short blocks in a short cut, `NarrowLinkTest` lost more
 leases than it allows. That test is fragile without them too: 4 of 12 simulator seeds lose 9 to 12 leases, because each epoch's 7 KB of directives are resent while they are still queued. See [K9](bug-k9-slow-link.md).

@@ -124,7 +124,7 @@ public final class StoreNode implements Node {
         node.linkResources.relay().start(node::handleReplies);
         node.uplinkMonitor.start();
         ClockMonitor.start(context, node.replica, gateways, node.linkResources.hubClock());
-        node.linkResources.allowances().start(node.replica, gateways::getGateway);
+        node.linkResources.allowances().start(node.replica, gateways::getGateway, node::isConnected);
         node.statistics.start();
         node.registerGauges();
         new LogReconciler(context, node.replica, node.stateMachine, node.preservedLogs, node.api::dispatchAttempt)
@@ -284,6 +284,10 @@ public final class StoreNode implements Node {
         if (leader != null) {
             leader.getLink().handleRenewals(RenewalBatch.parseFrom(payload));
         }
+    }
+
+    private boolean isConnected() {
+        return stateMachine.hasState() && getState().getMode() == Mode.CONNECTED;
     }
 
     /** Returns -1 while a snapshot is being restored. */

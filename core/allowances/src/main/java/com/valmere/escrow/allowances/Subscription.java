@@ -30,8 +30,8 @@ public final class Subscription {
     public static final long STORE_LINK_PAUSE_MS = 1_000;
 
     /**
-     * Limits a store that has fallen behind to 640 KB/s, about twice the highest rate of changes. All three nodes handle each page, and
-     * every store that a heal reconnects is behind. See journal/heal-on-shared-cores.md.
+     * Limits a paced store to 640 KB/s, about twice the highest rate of changes. All three nodes handle each page, and every store that
+     * a heal reconnects is behind. See journal/heal-on-shared-cores.md.
      */
     static final long MIN_STORE_REQUEST_INTERVAL_MS = 400;
 
@@ -44,8 +44,16 @@ public final class Subscription {
     /** The pages of further writes are dropped, which bounds the memory while a disk hangs. */
     private static final int MAX_WAITING_WRITE_COUNT = 4;
 
-    /** {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives. */
-    public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {}
+    /**
+     * {@code primary} pushes changes as they happen; {@code fallbacks} are asked only when nothing arrives.
+     *
+     * @param isPaced whether {@link #MIN_STORE_REQUEST_INTERVAL_MS} applies. Pages are in ledger order, so a new change waits for it too.
+     */
+    public record Sources(@Nullable NodeId primary, List<NodeId> fallbacks, boolean isPaced) {
+        public Sources(@Nullable NodeId primary, List<NodeId> fallbacks) {
+            this(primary, fallbacks, false);
+        }
+    }
 
     private final NodeContext context;
     private final AllowanceReplica replica;
@@ -118,14 +126,17 @@ public final class Subscription {
     }
 
     private void requestNextPages(NodeId server, boolean hasMore) {
-        if (server.role() != context.id().role()) {
+        boolean isStoreLink = server.role() != context.id().role();
+        if (hasMore && isStoreLink && sources.get().isPaced()) {
             long delayMs = lastRequestTimeMs
                     + MIN_STORE_REQUEST_INTERVAL_MS
                     - context.loop().getMonotonicTimeMs();
-            setTimer(hasMore ? Math.max(0, delayMs) : STORE_LINK_PAUSE_MS, this::requestFromPrimary);
+            setTimer(Math.max(0, delayMs), this::requestFromPrimary);
         } else if (hasMore) {
             sendRequest(server);
             setTimer(RETRY_INTERVAL_MS, this::requestFromAllSources);
+        } else if (isStoreLink) {
+            setTimer(STORE_LINK_PAUSE_MS, this::requestFromPrimary);
         } else {
             requestFromPrimary();
         }

@@ -44,6 +44,7 @@ class AllowanceReplicaTest {
     private Simulator simulator;
     private RandomGenerator random;
     private long[] accountKeys;
+    private boolean isPaced;
     private NodeId gateway = HUBS.getFirst();
 
     private void startChain(long seed, int accountCount) throws IOException {
@@ -66,7 +67,7 @@ class AllowanceReplicaTest {
                 1,
                 1,
                 () -> id.equals(LEADER)
-                        ? new Subscription.Sources(gateway, List.of(FOLLOWER))
+                        ? new Subscription.Sources(gateway, List.of(FOLLOWER), isPaced)
                         : new Subscription.Sources(LEADER, List.of()));
         replicas.put(id, replica);
     }
@@ -290,7 +291,21 @@ class AllowanceReplicaTest {
     }
 
     @Test
-    void aStoreThatIsBehindFetchesAtALimitedRate() throws IOException {
+    void aStoreIsLimitedOnlyByItsLinkOnceItIsNoLongerPaced() throws IOException {
+        isPaced = true;
+        startChain(1, 600_000);
+        simulator.runFor(1_000);
+        assertThat(replicas.get(LEADER).getLedgerIndex(1)).isZero();
+
+        isPaced = false;
+        simulator.runFor(2_000);
+
+        assertThat(replicas.get(FOLLOWER).getLedgerIndex(1)).isOne();
+    }
+
+    @Test
+    void aPacedStoreFetchesAtALimitedRate() throws IOException {
+        isPaced = true;
         startChain(1, 600_000);
         AtomicLong sentSizeBytes = countBytesFromHubs();
 

@@ -8,6 +8,7 @@ import com.valmere.escrow.replication.Replica;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 
@@ -29,14 +30,15 @@ public final class AllowanceTable {
         this.allowances = new AllowanceReplica(context);
     }
 
-    public void start(Replica<?> replica, Supplier<NodeId> gateway) {
+    /** @param isConnected a connected store must have a block or a new balance as soon as its link allows, so it is not paced */
+    public void start(Replica<?> replica, Supplier<NodeId> gateway, BooleanSupplier isConnected) {
         List<NodeId> peers = context.id().getGroupMembers().stream()
                 .filter(member -> !member.equals(context.id()))
                 .toList();
         Subscription subscription = allowances.subscribe(1, context.shardCount(), () -> {
             NodeId leader = replica.getLeader();
             return context.id().equals(leader)
-                    ? new Subscription.Sources(gateway.get(), peers)
+                    ? new Subscription.Sources(gateway.get(), peers, !isConnected.getAsBoolean())
                     : new Subscription.Sources(leader, List.of());
         });
         // A follower that has not applied a restart point yet would give the leader the discarded pages again.
