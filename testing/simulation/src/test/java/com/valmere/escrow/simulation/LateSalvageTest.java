@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Store 1 sells 30 of 100 apples in a cut and is rebuilt. The log with that sale is salvaged later. */
@@ -44,6 +45,25 @@ class LateSalvageTest extends SalvageFixture {
         assertThat(callHub("GET", "/v1/items/tea", null).required("on_hand").asLong())
                 .isEqualTo(3);
         assertCleanAudit();
+    }
+
+    /** The customer of the sale awaits the 30 units of store 2. */
+    @Test
+    @ExpectedToFail(withExceptions = AssertionError.class)
+    void aSalvagedLossReleasesNoReserveOfALaterSale() throws IOException {
+        callHub("PUT", "/v1/items/tea", Map.of("name", "tea"));
+        simulator.runFor(UPLOAD_TIME_MS);
+        postOperation(2, "/v1/deliveries", Map.of("lines", List.of(Map.of("sku", "tea", "quantity", 30))));
+        postTea("/v1/deliveries", 20);
+        List<StoppedLog> logs = loseOperations(() -> postTea("/v1/counts", 5));
+        postTea("/v1/sales", 35);
+        postTea("/v1/counts", 0);
+
+        salvage.restartStores(List.of(1), logs);
+        simulator.runFor(SETTLE_TIME_MS);
+
+        assertThat(callHub("GET", "/v1/items/tea", null).required("on_hand").asLong())
+                .isZero();
     }
 
     private void postTea(String path, long quantity) {
