@@ -12,5 +12,8 @@ and does most of a heal's work, so one host had 5.6 to 6 busy cores of 8 beside 
 | Prefer the replica `store % 3` | Not built. With a multiple of nine hosts, all stores of three hosts get the same one. |
 | **The launcher assigns the replicas in turn, and each node hands over once in its first two minutes** | See [the full chain](full-chain.md#version-050). |
 
+A tester (a model) found that the first version also handed over to a node without an uplink, which partitioned a connected store for 2.3 s. A leader that
+hears the hubs now first asks whether its successor does.
+
 It applies only to [dense hosts](dense-hosts.md), since a store with its own machines has nothing to balance. Demotions after those two minutes still
 unbalance the hosts. `InitialHandoverTest` and `DenseHostOptionsTest` cover it.

@@ -149,7 +149,8 @@ public final class StoreNode implements Node {
 
     /** Starts an {@link InitialHandover} to the replica {@code replicaNumber}. */
     public void preferLeader(int replicaNumber) {
-        InitialHandover.start(context, replica, NodeId.ofStore(context.id().group(), replicaNumber));
+        InitialHandover.start(
+                context, replica, NodeId.ofStore(context.id().group(), replicaNumber), uplinkMonitor::checkSuccessor);
     }
 
     @Override

@@ -1,7 +1,10 @@
 package com.valmere.escrow.replication;
 
+import com.valmere.escrow.runtime.Futures;
 import com.valmere.escrow.runtime.NodeContext;
 import com.valmere.escrow.runtime.NodeId;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,19 +25,29 @@ public final class InitialHandover {
     private final NodeContext context;
     private final Replica<?> replica;
     private final NodeId preferredLeader;
+    private final Function<NodeId, CompletableFuture<NodeId>> successorCheck;
     private final long deadlineMs;
 
-    private InitialHandover(NodeContext context, Replica<?> replica, NodeId preferredLeader) {
+    private InitialHandover(
+            NodeContext context,
+            Replica<?> replica,
+            NodeId preferredLeader,
+            Function<NodeId, CompletableFuture<NodeId>> successorCheck) {
         this.context = context;
         this.replica = replica;
         this.preferredLeader = preferredLeader;
+        this.successorCheck = successorCheck;
         this.deadlineMs = context.loop().getMonotonicTimeMs() + DURATION_MS;
     }
 
-    /** Call it on the event loop, when the node starts. */
-    public static void start(NodeContext context, Replica<?> replica, NodeId preferredLeader) {
+    /** Call it on the event loop, when the node starts. {@code successorCheck} fails while a member must not lead. */
+    public static void start(
+            NodeContext context,
+            Replica<?> replica,
+            NodeId preferredLeader,
+            Function<NodeId, CompletableFuture<NodeId>> successorCheck) {
         if (!preferredLeader.equals(context.id())) {
-            new InitialHandover(context, replica, preferredLeader).scheduleCheck();
+            new InitialHandover(context, replica, preferredLeader, successorCheck).scheduleCheck();
         }
     }
 
@@ -47,14 +60,22 @@ public final class InitialHandover {
             return;
         }
         if (replica.isHealthySuccessor(preferredLeader)) {
-            LOGGER.info("{} hands leadership over to {}, to spread the leaders", context.id(), preferredLeader);
-            replica.transferLeadership(preferredLeader::equals).thenRun(() -> {
-                if (replica.isLeader()) {
-                    scheduleCheck();
-                }
-            });
+            Futures.runAfter(
+                    context.loop(),
+                    successorCheck.apply(preferredLeader),
+                    this::transferLeadership,
+                    this::scheduleCheck);
         } else {
             scheduleCheck();
         }
+    }
+
+    private void transferLeadership(NodeId successor) {
+        LOGGER.info("{} hands leadership over to {}, to spread the leaders", context.id(), successor);
+        replica.transferLeadership(successor::equals).thenRun(() -> {
+            if (replica.isLeader()) {
+                scheduleCheck();
+            }
+        });
     }
 }

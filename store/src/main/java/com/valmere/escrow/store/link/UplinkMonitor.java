@@ -66,6 +66,13 @@ public final class UplinkMonitor {
                 .whenComplete((_, failure) -> failedCheckCount = failure == null ? 0 : failedCheckCount + 1);
     }
 
+    /** Fails if this leader reaches the hubs, and {@code follower} does not. */
+    public CompletableFuture<NodeId> checkSuccessor(NodeId follower) {
+        return getSilenceMs() > context.timeouts().leaseMs()
+                ? CompletableFuture.completedFuture(follower)
+                : callAny(List.of(follower), context.timeouts().leaseMs());
+    }
+
     public void recordHubMessage() {
         silenceStartMs = context.loop().getMonotonicTimeMs();
     }
