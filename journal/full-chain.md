@@ -172,3 +172,6 @@ runs are planned, with the layout and density of version 0.4.0's:
 2. The full chain, once: the storm with two leaders killed, a calm peak, flapping links, a hub's power loss, and the flash sale.
 
 Beside the sales, the three machines of each store time a bare commit. That shows which part of the tail no program on them could avoid.
+
+The 185 machines of the second run were not available. It is replaced by one of 107 machines: the whole storm of 306 stores and all eight shards, but only 612
+other stores. Its hubs then serve 6,000 emulated stores, to ask whether those still lose their leases.
