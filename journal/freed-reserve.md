@@ -86,3 +86,7 @@ All of outcomes 1 to 3 were shrunk. Each has a twin with the same requests.
 | `unbooked_goods_serve_no_earlier_sale`, `undone_delivery_frees_no_sale` | They pass, and are no longer marked. `ended_overrun_stays_reserved` now has the script's quantities. |
 
 Not attempted: the oracle across a restore, a salvage or an upgrade.
+
+The figures precede [the second change of voided flags](bug-repeated-sale-loses-flag.md) and [the fix of ended overruns](bug-undo-compensates-ended-overrun.md). No run on new seeds was made.
+
+A tester (a model) then found `salvaged_count_frees_later_reserve.py`. Its likely cause is that a salvaged loss meets the present reserve, and is taken for the handover of a sale that followed it. No fix was attempted.

@@ -212,6 +212,7 @@ final class Adjustments {
         Balances.checkConservation(item);
         long oldUnlocated = item.getUnlocated();
         long oldBalance = item.getBalance();
+        long oldRevealed = decreases.sumRevealedOverruns(item);
         boolean precedesCounts = stamp <= periods.get(item).getLastStamp();
         boolean isReversal = !adjustment.getReverses().isEmpty();
         balances.reserve()
@@ -248,7 +249,8 @@ final class Adjustments {
                 : item.getBalance() < Math.min(oldBalance, item.getTotalExclusive())) {
             stockRecords
                     .findLowestRecord(item)
-                    .ifPresent(seller -> decreases.addUndo(item, seller, oldBalance - item.getBalance(), 0));
+                    .ifPresent(
+                            seller -> decreases.addUndo(item, seller, oldBalance - item.getBalance(), 0, oldRevealed));
         }
         AdjustmentRecord original = findOriginal(item, adjustment);
         if (original != null) {

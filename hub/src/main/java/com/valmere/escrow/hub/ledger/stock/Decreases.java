@@ -35,14 +35,21 @@ public final class Decreases {
         }
     }
 
-    /** Like {@link #add}, after an undo. A revealed overrun that a loss has made shortfall is settled again, as debt. */
-    void addUndo(Item item, Session session, long quantity, long raisedLimit) {
-        long revealed =
-                recentMerges.sumRevealedOverruns(item).values().longStream().sum();
-        if (revealed == 0) {
+    long sumRevealedOverruns(Item item) {
+        return recentMerges.sumRevealedOverruns(item).values().longStream().sum();
+    }
+
+    /**
+     * Like {@link #add}, after an undo. An overrun that it has revealed, and that a loss has made shortfall, is settled again, as debt.
+     *
+     * @param oldRevealed {@link #sumRevealedOverruns} before the undo. Credits have ended those, so they explain no later shortfall.
+     */
+    void addUndo(Item item, Session session, long quantity, long raisedLimit, long oldRevealed) {
+        long revealed = sumRevealedOverruns(item);
+        if (revealed == 0 || (revealed <= oldRevealed && quantity <= 0)) {
             add(item, session, quantity, raisedLimit);
         } else {
-            long reopened = missingUnits.reopenShortfall(item);
+            long reopened = revealed > oldRevealed ? missingUnits.reopenShortfall(item) : 0;
             addDecrease(item, new Decrease(session, Math.max(0, quantity) + reopened, revealed, raisedLimit));
         }
     }

@@ -74,6 +74,7 @@ final class StockMerger {
             balances.periods().addOpeningUnlocated(item, unrecorded);
         }
         boolean hasUndo = !sum.revisions.isEmpty() || sum.withdrawn > 0;
+        long oldRevealed = hasUndo ? decreases.sumRevealedOverruns(item) : 0;
         boolean hasCount = !sum.differences.isEmpty() || sum.countTotal > 0 || sum.isCounted;
         if (hasCount || sum.credited > 0 || sum.unsold > 0) {
             long gain = sum.differences.isEmpty()
@@ -159,7 +160,7 @@ final class StockMerger {
         long undone = counts == null ? 0 : counts.getUndone();
         if (hasUndo) {
             sums.addUndone(-undone);
-            decreases.addUndo(item, session, decrease, raisedLimit);
+            decreases.addUndo(item, session, decrease, raisedLimit, oldRevealed);
         } else {
             decreases.add(item, session, decrease, raisedLimit);
         }
