@@ -87,6 +87,8 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A cut's count hid its overrun of unlocated stock](bug-count-in-cut-hides-overrun.md)
 - [A repeated sale loses its flag](bug-repeated-sale-loses-flag.md)
 - [An undo's replay meets a stale state](bug-undo-replay-meets-stale-state.md)
+- [Trims kept an overloaded shard overloaded](bug-trims-keep-shard-overloaded.md)
+- [An undo compensates an overrun that had ended](bug-undo-compensates-ended-overrun.md)
 
 ## Points and gift cards
 
@@ -271,6 +273,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A restore compensated a transfer](bug-restore-compensates-transfer.md)
 - [A repository's lost import went unnoticed](bug-lost-import-goes-unnoticed.md)
 - [A transfer was compensated while a restore was unsettled](bug-transfer-after-restore-is-compensated.md)
+- [A second restore repeated a compensation](bug-second-restore-forgets-awaited-store.md)
 
 ## Salvage, rebuild and retirement
 
@@ -341,6 +344,7 @@ Each entry has a bug's symptom, cause and fix. A later redesign may have replace
 - [A salvaged void compensated a repaid debt again](bug-salvaged-void-repeats-compensation.md)
 - [A lost store left half of a transfer](bug-half-merged-transfer.md)
 - [The open orders of a lost store stayed sold](bug-lost-store-keeps-orders-sold.md)
+- [A salvaged loss frees a later sale's reserve (open)](bug-salvaged-loss-frees-later-reserve.md)
 
 ## Upgrades and formats
 

@@ -87,6 +87,6 @@ All of outcomes 1 to 3 were shrunk. Each has a twin with the same requests.
 
 Not attempted: the oracle across a restore, a salvage or an upgrade.
 
-The figures precede [the second change of voided flags](bug-repeated-sale-loses-flag.md) and [the fix of ended overruns](bug-undo-compensates-ended-overrun.md). No run on new seeds was made.
+The figures precede [the second change of voided flags](bug-repeated-sale-loses-flag.md) and [the fix of ended overruns](bug-undo-compensates-ended-overrun.md). On new seeds (`bin/stock-oracle 40 8100000 0`), 7, 2 and 0 of 2,800 histories broke outcomes 1 to 3, and 28 were too high.
 
 A tester (a model) then found `salvaged_count_frees_later_reserve.py`. Its likely cause is that a salvaged loss meets the present reserve, and is taken for the handover of a sale that followed it. No fix was attempted.
