@@ -128,3 +128,36 @@ A reviewer (a model) listed these statements as weaker than at `e53a10b0`, or as
 | `archive.md` | A prune omits a cut-off store's keys, and a difference in compensations does not stop it. |
 | `rules.md` | A void that precedes its rebooking can cause a backorder. A mistyped sku needs `replaces`. Undo steps are capped at 128 MiB. |
 | `stock.md` | The balance can be too high by `found_limit`. |
+
+## After the work on storms
+
+`.ci/run` passed on a clean clone of b28dd99c. On 07481bed, at a load average of 100 to 150, it had failed two tests:
+
+- `RepaidCompensationTest` showed [a bug](bug-second-restore-forgets-awaited-store.md), which is fixed.
+- `suspension_refuses_gift_card.py` refused 1 of 24 cards. At a load average of about 150 it failed 4 of 5 runs, and 2 of 2 on e865f7ae. At 32 to 69 it passed 6 of 6 on b28dd99c. So it depends on the load; the
+  refused borrow itself was not traced.
+
+Two testers (models) read the changes and ran them on real processes. They found three regressions, which are fixed: a voided typo in hand oversold, paced allowances delayed a block, and a
+preferred leader had no uplink. One older bug [stays open](bug-salvaged-loss-frees-later-reserve.md). No tester attacked 17b91e7f or b28dd99c, or reported on b6b9d9fc.
+
+`bin/check-history local --disasters --duration-s 180 --seed 9103` fails. A third model matched its difference to the unit with the 83 orders that `store retire --lost` voids, one of which was unanswered.
+The checker must derive those voids from each retired store's open orders. That is not written.
+
+| Changed test | The tester's objection, which is open |
+|---|---|
+| `AdmissionTest` | Its original case is gone, so it is not as strict |
+| `OrderSalvageTest` | Its 11 cases of retired stores would also pass if the older disk's order were ignored |
+| `StoreCollectorTest` | It no longer shows that a node's own options shrink the heap |
+| `FoundLimitModel` | Looser in two rules, and stricter in one |
+
+| Lead | Evidence |
+|---|---|
+| The order of two salvages changes the balance | 16 of 800 random histories. Not all are shown to be the open bug. |
+| A mistyped `goods_in_hand`, its void and a sale without the flag, within one cut, err high | By reading |
+| `NarrowLinkTest` fails on other simulator seeds | 4 of 12, also before these changes |
+| Beginning epochs one shard at a time can exceed 60 s with 16 slow shards | By reading |
+| Sparse dials can delay a heal by 30 s at round trips over 900 ms | By reading |
+| A catch-up of allowances starves the last shards | By reading |
+| A backlog's sale beyond its record reads every later count of its item | By reading |
+| The salvage of a store that 0.4.0 retired may credit its adjusted orders twice | By reading |
+| A store's slowest calm sale is 12 to 19 ms, against 5 to 8 | Three runs. The heap's trimming is the suspect. |

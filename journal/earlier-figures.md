@@ -3,6 +3,138 @@
 [Performance](../docs/performance.md) has only the current version's figures. These are the earlier ones, with their methods. A section is of 0.2.0,
 unless it names another version.
 
+## Version 0.4.0
+
+### The full chain, in 0.4.0
+
+One run of [the steps for many machines](../docs/benchmarks.md#on-many-machines), on commit 86757408, with `--warmup-s 120 --duration-s 300`.
+
+| Part | Hardware |
+|---|---|
+| 1,800 stores, as 5,400 processes | 159 VMs of 8 cores, each with 34 nodes and a load generator. At that density the nodes run without the optimizing compiler. |
+| Three hubs of 8 shards | A VM of 4 cores and 16 GiB for each node |
+| The repository | One S3 server, 10 ms from the hubs |
+| Round trips | 20 ms to a hub, and 25 ms between hubs. The cut-off stores' uplinks had 20 Mbit/s each, pooled by region. |
+
+Traffic between VMs went through tunnels that use their cores. Processors differed, and some VMs lost up to 5 cores to their hosts. So a bare
+round trip between two of a store's VMs took 2.6 ms at the median and 15 to 26 ms at the p99, and a sale needs one or two.
+
+**Every answer was right.** All three hubs archived exactly the 245.6 million acknowledged operations, the audit found no difference, and each of
+1,224 planted overruns got one compensation. The stores sold 60,000 baskets a second in every phase. Times are in ms.
+
+| Phase | Stores | p50 | p99 | p99.9 | p99 in the worst 5 s | Leases lost |
+|---|---|---|---|---|---|---|
+| Storm, 36 s | The 306 that reconnect | 7.2 | 91 | 471 | 246: **the promised 50 is missed** | |
+| | The other 1,494 | 6.5 | 31 | 328 | 44 | 585: **missed** |
+| Peak, 68 s, from a minute after the storm | All | 6.8 | 35: **goal 15** | 121 | 69 | 0 |
+| Six cuts of 2 to 7 s in a minute | The 306 that flap | 6.3 | 37 | 137 | 59 | |
+| | The others | 6.2 | 39 | 117 | 45 | 0 |
+| A hub has no power for 25 s | All | 6.4 | 38 | 102 | 42 | 119: **missed** |
+
+| The storm: 220 million operations; a shard's and a store's leader are killed | Measured | Goal |
+|---|---|---|
+| Balances and compensations at all hubs | 32 s: **missed** | 5 s; the promise is 60 |
+| History at all hubs; at the two without the killed node | 43 s; 32 s: **missed** | 15 s |
+| The other stores' borrows, p50: before, and in the merge | 108 ms, 185 ms: **missed** | 1.5 times |
+
+| The whole run | Measured | Goal |
+|---|---|---|
+| False refusals: at stores that were never cut off; at the others | 0.003%; 0.21% | 0.01% at peak |
+| Sales that borrowed at peak, and their p50 | 0.08%, 84 ms | 60 ms, or 100 with a recall |
+| 400,000 products and 12 million accounts, then every store's stock; no till sold | 47 s, then 171 s | 60 s and 5 minutes, while tills sell |
+| A hub's CPU: before the heal; while it indexes the storm's statements | 4.9 to 5.6 cores; 13 to 14: **missed** | 3 |
+| A hub's PSS after the audit, at the two that never restarted | 49 and 54 GiB: **missed** | 32 |
+| A store node's PSS: median, 90th percentile, maximum | 178, 208, 504 MiB: **missed** by those above 200 | 200 |
+| `flash-sale --rounds connected` | Exactly 40,000 sold. The p99 was 6.8 s, from one generator that was busy connecting to all stores. | 40,000 |
+
+The flash sale with cut-off stores was not run on this chain.
+
+### Hubs under emulated stores, in 0.4.0
+
+`escrow bench hub --warmup-s 20 --duration-s 40` on the full chain's hub hardware, with drivers on 8-core VMs. One run each, with no leader killed.
+The second had `--accounts 12000000 --backlog 216000` and heaps of 13 GiB, and was stopped before its storm and its audit.
+
+| | 1,800 stores, commit 605cd58d | 6,000 stores, commit 3957bc8e | Goal |
+|---|---|---|---|
+| Sales a second | 60,000 | 200,000 | |
+| The import of stock | 128 s | 504 s | |
+| A hub's CPU at peak | 4.4 cores | 13 cores | 3 at 1,800 stores: **missed** |
+| A borrow's p50 and p99, at the worst driver | 94 and 196 ms | 570 and 1,400 ms; nearly half timed out | |
+| Leases lost at peak | None | About 12,000 in 40 s: **missed** | None |
+| 300 stores reconnect: balances; history | 16 s; 20 s: **missed** | Not run | 5 s; 15 s |
+
+**Eight shards do not carry 6,000 stores at this rate.** Leases lapse while a busy leader writes a snapshot. 18,000 stores were not run.
+
+`escrow bench hub --stores 900 --shards 1 --load-divisor 8 --seed 1 --warmup-s 8 --duration-s 4` ran three times on commit 4fa5622d, alternating with
+version 0.3.0, on a 32-core AMD EPYC VM that ran nothing else. No lease was lost.
+
+| 150 of 900 stores reconnect to one shard | Each run | Version 0.3.0 |
+|---|---|---|
+| Balances and compensations, s | 4.8, 5.1, 4.0 | 8.5, 7.5, 8.0 |
+| History, s | 7.4, 7.6, 6.7 | 13.3, 11.6, 12.6 |
+| Borrow p99 meanwhile, ms | 408, 398, 374 | 437, 350, 419 |
+| The stock import before it, s | 51, 52, 48 | 58, 49, 48 |
+| CPU time of the whole run, s | 1,063, 1,074, 991: **more** | 924, 790, 819 |
+
+### One store, in 0.4.0
+
+`escrow bench store --seed 1 --duration-s 20 --peer-duration-s 1 --saturated-s 6` ran three times on commit 0266fe7a, alternating with version 0.3.0, on a
+32-core AMD EPYC VM that ran nothing else. A window has only 670 sales. PostgreSQL was not run beside this version.
+
+| | Each run | Version 0.3.0 | Goal |
+|---|---|---|---|
+| p50 at 33 sales/s, ms | 1.5, 1.3, 1.5 | 1.6, 1.4, 1.6 | |
+| p99, ms; a bare commit's was 1.2 to 2.9 | 2.6, 2.4, 2.6 | 4.2, 2.8, 2.9 | |
+| CPU a sale, ms | 2.8, 2.5, 2.9 | 2.7, 2.5, 2.7 | 3 |
+| Largest node's PSS, MiB | 217, 207, 227 | 186, 189, 186 | 200: **missed** |
+| Saturated, sales/s | 57,894; 63,287; 59,048 | 61,585; 61,078; 67,915 | No loss: the median is 4% **lower** |
+| The imports before the run, s | 28, 29, 31: **slower** | 24, 24, 25 | |
+
+With `--stock plentiful --duration-s 15`, commit 4c3a7a02 alternated with the project's first baseline, 6a15e91. That VM's host was contended.
+
+| | Each run | The baseline |
+|---|---|---|
+| p99 at 33 sales/s, ms | 3.7, 3.4, 2.9 | 4.5, 4.8, 5.1 |
+| Saturated, sales/s | 27,891; 48,904; 52,658 | 16,361; 15,345; 14,661 |
+| PSS when saturated, MiB | 414, 463, 504: **more** | 364, 380, 374 |
+
+### Real baskets through a cut, in 0.4.0
+
+`escrow bench baskets --simulated --stores 30 --baskets FILE` on the [Complete Journey baskets](../docs/benchmarks.md#basket-files), with half of the stores
+cut off for the first day. Figures are percentages of that day's baskets, and the mean of seeds 401 to 405. "Borrowed" counts the baskets of connected
+stores that waited for a borrow, except those with a line that the ledger lacked. An *even split*, in which each store has a fixed, equal share of
+every item, refuses 70%.
+
+| Stock | Refused in the cut | Falsely refused | Borrowed | Goal |
+|---|---|---|---|---|
+| Delivered, exact records | 0 | 0 | 0.32 | 0 refused; 0.5 borrowed |
+| Wrong records | 3.37 | 0.96 | 1.30 | 1.5 falsely refused; 1 borrowed: **missed** |
+| Wrong records, `goods_in_hand` | 0.002 | 0 | 1.28 | 0.1 refused |
+| Imported chain-wide | 63.6 | 63.6 | 39.9 | Below the even split. One that also hands out its remainder refuses 61. |
+
+The rows with wrong records assume that stores also count their empty records. Without those counts, an earlier version refused 16 to 18% on other
+baskets. The shelves are not restocked, so on the second day 1.3% borrow, or 3.6% with wrong records.
+
+### The feed into Kafka, in 0.4.0
+
+Two runs of [`KafkaConnectorBenchmark`](../docs/feed.md#kafka). Four stores, the hubs, a broker and a worker with four exactly-once tasks shared
+32 cores with other work, at a load average of 86 to 152. Entries had 795 bytes, and each was checked.
+
+| | Measured | Goal |
+|---|---|---|
+| Entries a second from a backlog, in the fourth round, beside 6,500 and 9,100 sales/s | 79,000 and 99,000: **missed** | 120,000 |
+| From a sale to a consumer, at 12,500 and 7,800 sales/s: median; maximum | 1.5 and 2.0 s; 2.4 and 2.8 s | 5 s at 60,000 sales/s, which was not run |
+
+### Other calls, in 0.4.0
+
+One run each, on 32 cores that were shared with other work.
+
+| Call | Measured | Goal |
+|---|---|---|
+| `bench orders`: 500 orders of 60 lines a second through a hub | p99 125 ms | 250 ms |
+| `bench hub --reads 20000`, with 200 stores: one basket's availability; random baskets | 20,000/s at a p99 of 19 ms; at most 15,400/s: **missed** | 20,000/s at 20 ms |
+| `bench hub --statements 500`, on less history than the goal's, and stopped before its checks | p99 89 ms: **missed** | 50 ms among 200 million operations |
+
 ## A storm on version 0.4.0
 
 Development builds ran three times each, alternating with version 0.3.0, on a 32-core AMD EPYC VM that ran nothing else. The backup was on, and no run had

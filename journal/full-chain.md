@@ -138,7 +138,7 @@ chain. Its question: do eight shards with an S3 backup take the full import and 
 they carry 6,000 stores?
 
 **The answer is no.** The chain holds 60,000 sales/s with every answer right, but the recovering stores' worst 5 s have a p99 of 246 ms.
-[Performance](../docs/performance.md#the-full-chain) has the figures, and [where the time goes](where-the-time-goes.md) the causes.
+[Earlier figures](earlier-figures.md#the-full-chain-in-040) has them, and [where the time goes](where-the-time-goes.md) the causes.
 
 ### The rehearsal
 
@@ -175,3 +175,31 @@ Beside the sales, the three machines of each store time a bare commit. That show
 
 The 185 machines of the second run were not available. It is replaced by one of 107 machines: the whole storm of 306 stores and all eight shards, but only 612
 other stores. Its hubs then serve 6,000 emulated stores, to ask whether those still lose their leases.
+
+**The answer is no, narrowly, and only at half the size.** The recovering stores' worst 5 s fell to 62 ms, and no other store lost a lease.
+[Performance](../docs/performance.md#a-storm-on-107-machines) has the figures, and [where the time goes](where-the-time-goes.md) the causes.
+
+| One run each, on different VMs | First rehearsal, 28c2764b | Second rehearsal | 918 stores, b28dd99c |
+|---|---|---|---|
+| Recovering stores' p99: before the heal; in the storm's worst 5 s, ms | 15; 362 | 15; 47 | 29; 62 |
+| Their sales that borrowed in the merge | 0.34%, and 1.5% in the worst seconds | 0.14% | 0.09% |
+| The other stores' worst 5 s, ms | 205, on a VM that lost 4.4 cores | 9 | 24 |
+| Balances; history, s | 17; 23 | 14; 18 | 21; 34 |
+| Leaders on the three cut-off VMs, at the end | 30, 0, 4 | 18, 0, 16 | |
+
+The first rehearsal showed three causes that one machine had hidden: [uneven leaders](leader-placement.md), all handshakes within half a second, and redemptions that waited a second for
+the merge. The second had [their fixes](heal-on-shared-cores.md) together, so their separate gains are unknown. No local run passed three times out of three before it.
+
+### Mistakes and leads
+
+- The first rehearsal did not sync the hubs' configuration, which the power loss then destroyed. Its generators could not check their histories; a later audit was clean.
+- The slowest VM finished its backlogs 133 s after the fastest, and sales began 30 s later. For their first 70 s, the cut-off stores' p99 was 2 to 14 s. That is before the measured window, and was not traced.
+- A node that has just handed over logs "lost the lease" when an earlier borrow times out. All 26 such lines of uncut stores were from followers, and no epoch changed. The line is wrong, and is not fixed.
+- The stock import of 918 stores took 158 s, where 0.4.0 took 171 for 1,800. It was not traced.
+- The stores' data, and that of hubs 1 and 2, was on the VMs' root disks. Which disk the run of 0.4.0 used is not recorded, and its VMs were busier, so the calm p99s do not compare.
+
+### 6,000 emulated stores
+
+Eight shards [still do not carry them](../docs/performance.md#hubs-under-emulated-stores). Against 0.4.0's run on other VMs, 3,745 leases were lost instead of about 12,000, but the import took 737 s instead
+of 504, and the borrows' median 1,040 ms instead of 570. At the end of the peak, ledger loops stalled repeatedly for 2 to 3.5 s, with 1 to 2 s of their own CPU time, so that is work and not only a collection. It was not profiled.
+Shards that answered nothing for 5 s lost leases. The chain recovered by itself and merged a storm, but its machines were released before the audit, and the repository shared its disk with the first run's.

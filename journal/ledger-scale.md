@@ -1,6 +1,6 @@
 # A ledger whose work does not grow with the chain
 
-Eight shards [lost 57,742 leases](../docs/performance.md#hubs-under-emulated-stores) at 6,000 stores on version 0.2.0. Each review of an item with a
+Eight shards [lost 57,742 leases](earlier-figures.md#hubs-under-emulated-stores) at 6,000 stores on version 0.2.0. Each review of an item with a
 borrower, a claim or a sold-out marker listed all of its holders up to three times, and sorted them. Every report of that item repeated the review, so
 a flash sale was quadratic.
 
